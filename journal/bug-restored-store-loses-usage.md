@@ -1,17 +1,17 @@
-# A restored store loses later usage and grades (open)
+# A restored store lost later usage and grades
 
 **Found by** a review.
 
 **How it showed.** After a restore, the report lacked the calls since the backup without a gap, and budgets could spend that amount again.
 
-**Cause.** A writer drops a record from its log once the store has confirmed it, and grades are only in the store.
+**Cause.** A writer dropped a record from its log once the store had confirmed it, and grades were only in the store.
 
-**Fix.** Only the silence is fixed. After a failed or late heartbeat, a writer compares the store's sequence with the one that the store had confirmed, and records a gap
-if that has fallen. A writer that has ended since the backup is open in the restored store, and so a gap too.
+**Fix.** After a failed or late heartbeat, a writer compares the store's sequence with the one that the store had confirmed, and records a gap if that has fallen.
+That ended only the silence. Nodes now also keep what the store has confirmed, and [send it again](resending-after-a-restore.md), which ends the gap.
 
-Sending the records again was not built. Each node would have to keep all usage for as long as a backup can be old, 26 million records a day at 300 requests a second, and every
-erasure would have to rewrite it. A node that was replaced meanwhile would still lose its part. PostgreSQL's WAL archive keeps the same data once.
+That had been rejected for the cost of rewriting the copy at each erasure. The guess was wrong: a full log takes under 2 s.
 
-**Cost.** One read after an outage.
+**Cost.** About 1 µs for each call, and up to 2 GiB on each node.
 
-**Test.** `test_usage_that_a_restored_store_has_lost_is_a_gap_or_sent_again`: the gap passes, and the resending is expected to fail.
+**Tests.** `test_restores_at_any_time_lose_no_record_and_count_none_twice`, `test_usage_that_a_restored_store_has_lost_is_a_gap_until_it_is_sent_again`, and
+`test_restored_store_gets_back_its_usage_and_grades_but_no_erased_one` on real gateways.

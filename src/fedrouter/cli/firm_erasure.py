@@ -53,6 +53,7 @@ from fedrouter.router.erasure.records import (
     RecordStore,
     read_feedback_ids,
 )
+from fedrouter.router.erasure.sent_records import SentRecords
 from fedrouter.router.erasure.stored import finish_store_erasures, list_stored_records
 from fedrouter.router.erasure.unattributed import UnattributedRecords, find_candidates, find_unattributed_records
 from fedrouter.router.feedback.key_directory import KeyDirectory
@@ -234,6 +235,7 @@ class FirmErasure:
                 AuditStore(path),
                 UsageFiles(self._open_store(path), path),
                 KeyDirectory(path),
+                SentRecords(path),
             ]
             for path in blend_stores
         }

@@ -125,6 +125,12 @@ def read_grades(connection: Connection, keys: Collection[str]) -> dict[str, str]
     return {row[0]: row[1] for row in connection.execute(statement).all()}
 
 
+@TOPIC.procedure("read", LONG_TIMEOUT_SECONDS)
+def find_missing_keys(connection: Connection, keys: Collection[str]) -> set[str]:
+    statement = select(_grades.c.key).where(bulk.is_in_index(connection, _grades.c.key, keys))
+    return set(keys).difference(connection.scalars(statement))
+
+
 @TOPIC.procedure("exclusive", LONG_TIMEOUT_SECONDS)
 def delete_grades(connection: Connection, keys: Collection[str]) -> int:
     return _delete_rows(connection, delete(_grades).where(bulk.is_in(connection, _grades.c.key, keys)))

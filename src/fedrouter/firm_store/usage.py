@@ -405,8 +405,13 @@ def add_loss(connection: Connection, writer_id: str, node: str, sequence: int, d
     now = connection.execute(select(STORE_TIME)).scalar_one()
     row = connection.execute(select(writers).where(writers.c.writer_id == writer_id)).first()
     start_time = min((row and row.complete_time) or int(default_time), now - SILENCE_SECONDS - 1)
-    values = f"{writer_id}-lost-{sequence}", node or (row.node if row else ""), 0, start_time, start_time, False, now
+    node = node or (row.node if row else "")
+    values = format_loss_id(writer_id, sequence), node, 0, start_time, start_time, False, now
     connection.execute(create_insert(connection, writers).values(values).on_conflict_do_nothing())
+
+
+def format_loss_id(writer_id: str, sequence: int) -> str:
+    return f"{writer_id}-lost-{sequence}"
 
 
 @TOPIC.procedure("shared")

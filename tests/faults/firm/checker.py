@@ -70,7 +70,8 @@ def check_activity(timeline):
 
 
 CHECKS = (*usage_checks.CHECKS, *service_checks.CHECKS, check_activity, check_anomalies)
-# What the nodes and the client give back to a store that has lost writes. Spend, grades and conversations are lost.
+# What the nodes and the client give back to a store that has lost writes.
+# Conversations are lost, and a lost disk takes spend and grades.
 RESTORE_CHECKS = (
     usage_checks.check_report_counts_each_record_once,
     service_checks.check_only_calls_on_a_failed_machine_fail,

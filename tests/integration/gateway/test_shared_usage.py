@@ -20,7 +20,7 @@ from fedrouter.integrations.rules.apis import CHAT_API
 from tests.integration.gateway.conftest import SETTINGS
 from tests.integration.gateway.test_tool_exchanges import fetch_model, start_exchange
 from tests.support.cluster import run_command, wait_until
-from tests.support.firm_store import run_statement, stop_database
+from tests.support.firm_store import run_statement, save_store_backup, stop_database
 from tests.support.gateway import clear_volatile_state, format_toml, read_feedback_rows, run_gateway
 from tests.support.mock_upstream import reply_with_answer, reply_with_events
 from tests.support.usage import sum_costs
@@ -293,3 +293,30 @@ def test_key_continues_on_another_gateway_and_needs_no_store_to_send_its_history
     with stop_database(postgres_server, store_url):
         assert send_request(second, previous_response_id=response_ids[1]).is_success
         assert send_request(second, input=history).is_success
+
+
+def test_restored_store_gets_back_its_usage_and_grades_but_no_erased_one(start_gateways, store_url, tmp_path):
+    def read_report():
+        report = json.loads(run_command("gateway", "report", f"--store-url={store_url}", "--json").stdout)
+        return sorted((row["client"], row["cost"], row["grade_count"]) for row in report["matters"]), report["gaps"]
+
+    def read_grades():
+        rows = (json.loads(content) for (content,) in run_statement(store_url, "SELECT content FROM grades"))
+        return sorted((row["client"], row["quality"]) for row in rows)
+
+    stopped, running = start_gateways(monthly_budget=4 * ANSWER_COST)
+    restore_store = save_store_backup(store_url)
+    for gateway, client in itertools.product((stopped, running), ("Acme", "Erased Holdings")):
+        assert send_grade(gateway, fetch_decision(gateway, routing={"client": client})) == 200
+    run_command("client", "erase", "--client=Erased Holdings", "--unattributed=keep", f"--store-url={store_url}")
+    assert not [path for path in tmp_path.glob("?/data/sent-*/*") if b"Erased Holdings" in path.read_bytes()]
+    expected_report = [("", 2 * ANSWER_COST, 2), ("Acme", 2 * ANSWER_COST, 2)], []
+    wait_until(lambda: read_report() == expected_report)
+    stopped.process.terminate()
+    stopped.process.wait(60)
+    restore_store()
+    (restarted,) = start_gateways("a", monthly_budget=4 * ANSWER_COST)
+    wait_until(lambda: read_grades() == [("Acme", 0.5)] * 2)
+    assert run_statement(store_url, "SELECT count(*) FROM feedback_keys") == [(1,)]
+    wait_until(lambda: read_report() == expected_report)
+    assert sum_costs(None, store_url) == 4 * ANSWER_COST and spend_budget(restarted) == 0

@@ -20,6 +20,7 @@ from fedrouter.integrations.usage import call_log, joining, writer
 from fedrouter.integrations.usage.reading import find_records, list_gaps, list_totals, move_earlier_usage, ship_logs
 from fedrouter.integrations.usage.recorder import UsageRecorder
 from fedrouter.integrations.usage.report import create_report
+from fedrouter.router.shared_store.sent_usage import send_missing_usage
 from tests.support.cluster import wait_until
 from tests.support.firm_store import run_statement, save_store_backup
 from tests.support.routing import fail_writing
@@ -176,10 +177,9 @@ def test_join_counts_each_record_once_and_is_a_gap_until_then(firm_store, store_
 
 
 @ONLY_POSTGRES
-@pytest.mark.parametrize(
-    "is_resent", [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="Writers keep no sent record"))]
-)
-def test_usage_that_a_restored_store_has_lost_is_a_gap_or_sent_again(recorder, firm_store, store_url, is_resent):
+def test_usage_that_a_restored_store_has_lost_is_a_gap_until_it_is_sent_again(
+    recorder, firm_store, store_url, tmp_path
+):
     def record_call(index):
         recorder.append_record(create_record(f"d-{index}", 2.0**index))
         asyncio.run(recorder.wait_until_logged())
@@ -193,7 +193,6 @@ def test_usage_that_a_restored_store_has_lost_is_a_gap_or_sent_again(recorder, f
         wait_until(lambda: recorder.start_syncing().is_offline)
         restore_store()
     record_call(2)
-    if is_resent:
-        assert sum_month(firm_store, "cost") == 7
-    else:
-        assert "node" in [gap.node for gap in list_gaps(firm_store, None, month) if "lost" in gap.writer_id]
+    assert "node" in [gap.node for gap in list_gaps(firm_store, None, month) if "lost" in gap.writer_id]
+    wait_until(lambda: send_missing_usage(firm_store, tmp_path, "node") or not list_gaps(firm_store, None, month))
+    wait_until(lambda: send_missing_usage(firm_store, tmp_path, "node") or sum_month(firm_store, "cost") == 7)

@@ -195,7 +195,8 @@ def test_directory_of_release_0_3_4_keeps_its_erasure_and_its_grades_and_can_be_
     finish_erasures(directory)
     assert is_finished(directory) and read_feedback_rows(directory) == rows and rows[0]["matter"] == "103"
     assert not list(directory.glob("*erased-identifiers*")) + list(directory.glob("pending-*"))
-    assert erase_label(directory, "client", "Acme") == {"blends": 0, "feedback": 5, "audit": 3, "decision_keys": 0}
+    expected_counts = {"blends": 0, "feedback": 5, "audit": 3, "decision_keys": 0, "sent_records": 0}
+    assert erase_label(directory, "client", "Acme") == expected_counts
     assert send_grades() == [*["erased"] * 4, None]
     report = replay_log(directory, lambda *key: load_served_table(directory, credentials, *key))
     assert (report.is_verified, report.replayed_count) == (True, 2)

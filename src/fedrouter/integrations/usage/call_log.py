@@ -297,7 +297,7 @@ class WriterFiles:
 
     def __init__(self, data_directory: Path, writer_id: str, files: list[FileIO]) -> None:
         self.writer_id, self._files, self.last_sequence = writer_id, files, 0
-        self.marker_path = get_marker_path(data_directory, writer_id)
+        self.data_directory, self.marker_path = data_directory, get_marker_path(data_directory, writer_id)
         # A file without a link was replaced after it was opened.
         self.is_dead = all(try_lock_file(file, fcntl.LOCK_SH) and os.fstat(file.fileno()).st_nlink for file in files)
 

@@ -10,6 +10,7 @@ from fedrouter.firm_store import usage
 from fedrouter.firm_store.core import FirmStore, RejectedValueError
 from fedrouter.integrations.usage.bounds import COUNT_NAMES, bound_record, bound_turn
 from fedrouter.integrations.usage.call_log import LogEntry, WriterFiles
+from fedrouter.router.shared_store.sent_usage import SentBatch, SentUsage
 
 # Per transaction.
 MAX_BATCH_SIZE = 2000
@@ -51,10 +52,14 @@ def ship_log(store: FirmStore, files: WriterFiles) -> None:
         return files.is_dead and files.last_sequence >= sequence if entry.is_open else entry.sequence > sequence
 
     entries = filter(is_missing, () if is_closed else files.read_entries())
+    sent_usage = SentUsage(files.data_directory)
     while batch := list(itertools.islice(entries, MAX_BATCH_SIZE)):
         writer_id, records, turns = create_batch(files.writer_id, batch)
         # Release 0.4 logged any value.
-        add_batch(store, usage.Batch(writer_id, list(map(bound_record, records)), list(map(bound_turn, turns))))
+        records = list(map(bound_record, records))
+        add_batch(store, usage.Batch(writer_id, records, list(map(bound_turn, turns))))
+        if store.is_shared and records:
+            sent_usage.append_batch(SentBatch(writer_id, records))
     if (loss_time := files.get_loss_time()) is not None:
         store.run(usage.add_loss, files.writer_id, "", 0, loss_time)
     if files.is_dead:

@@ -24,6 +24,7 @@ from fedrouter.integrations.usage.bounds import bound_record, bound_turn
 from fedrouter.integrations.usage.call_log import CallLog, LogEntry, get_marker_path, has_open_writer, open_logs
 from fedrouter.integrations.usage.leases import Leases, Renewal
 from fedrouter.integrations.usage.shipping import MAX_BATCH_SIZE, add_batch, create_batch, ship_log
+from fedrouter.router.shared_store.sent_usage import SentBatch, SentUsageQueue
 from fedrouter.router.storage.record_log import REFUSAL_TICK_COUNT, TIMEOUT_TICK_COUNT, RecordLog
 from fedrouter.supervision import describe_error
 
@@ -52,6 +53,7 @@ class Writer:
         self.may_call, self._is_registered = not store.is_shared or has_open_writer(data_directory), False
         self._log = CallLog(data_directory, self.writer_id, has_reserve=not store.is_shared)
         self._log.append_entry([LogEntry(0)])
+        self._sent_usage = SentUsageQueue(data_directory) if store.is_shared else None
         self._pending_entries = collections.deque[LogEntry]()
         # These depend on a prompt, so they stay off this machine's disk.
         self._pending_turns = collections.deque[Turn](maxlen=_MAX_PENDING_COUNT)
@@ -145,6 +147,9 @@ class Writer:
                 get_marker_path(self._data_directory, self.writer_id).unlink(missing_ok=True)
                 self._store.run(usage.close_writer, self.writer_id)
                 is_closed = True
+        if self._sent_usage:
+            self._sent_usage.append_batch(SentBatch(self.writer_id, is_closed=is_closed))
+            self._sent_usage.close()
         self._log.close(should_delete=is_closed)
 
     def _add_pending_entry(self, entry: LogEntry) -> None:
@@ -220,10 +225,15 @@ class Writer:
                 self._shipped_sequence, self._heartbeat_time = sequence, start_time
 
     def _check_restore(self) -> None:
-        """A store from a backup lacks entries that it had confirmed, and that the log has therefore dropped."""
+        """A store from a backup lacks entries that it had confirmed, and that the log has therefore dropped.
+
+        They are a gap until the node's follower has sent them again.
+        """
         sequence = self._confirmed_sequence
         if sequence and self._store.run(usage.get_writer_state, self.writer_id)[0] < sequence:
             self._store.run(usage.add_loss, self.writer_id, self._node_name, sequence, self._start_time)
+            if self._sent_usage:
+                self._sent_usage.append_batch(SentBatch(self.writer_id, loss_sequence=sequence))
         self._has_batch_failed = False
 
     def _store_batch(self, batch: usage.Batch, sequence: int, is_complete: bool) -> None:
@@ -236,6 +246,8 @@ class Writer:
                 usage.add_live_batch, create_batch(self.writer_id, ()), self._node_name, sequence, is_complete
             )
         self._confirmed_sequence, self._has_batch_failed = sequence, False
+        if self._sent_usage and batch.records:
+            self._sent_usage.append_batch(SentBatch(self.writer_id, batch.records))
 
     def _ship_own_log(self) -> None:
         with self.mutex:

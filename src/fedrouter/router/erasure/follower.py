@@ -13,6 +13,7 @@ from fedrouter.formats.erasure_log import ErasableStore, ErasureEntry, list_link
 from fedrouter.router.erasure.blends import BlendStore
 from fedrouter.router.erasure.log import ErasureCopies, append_erasures, open_erasure_log
 from fedrouter.router.erasure.records import AuditStore, FeedbackStore
+from fedrouter.router.erasure.sent_records import SentRecords
 from fedrouter.router.erasure.stored import finish_store_erasures
 from fedrouter.router.feedback.key_directory import KeyDirectory
 from fedrouter.router.settings import NodeSettings
@@ -30,6 +31,7 @@ def list_node_stores(data_directory: Path) -> list[ErasableStore]:
         FeedbackStore(data_directory),
         AuditStore(data_directory),
         KeyDirectory(data_directory),
+        SentRecords(data_directory),
     ]
 
 

@@ -173,7 +173,7 @@ class FeedbackStore(RecordStore):
         self._data_directory = data_directory
 
     def read_chunks(self, selection: RecordSelection | None, is_writable: bool = False) -> Iterator[RecordChunk]:
-        for path in list_feedback_files(self._data_directory):
+        for path in self._list_files():
             with contextlib.suppress(FileNotFoundError), open_log_file(path, is_writable) as file:
                 # Waits for a writer that has not seen the entry.
                 fcntl.flock(file, fcntl.LOCK_SH)
@@ -184,6 +184,9 @@ class FeedbackStore(RecordStore):
                         yield _create_file_chunk(file, chunk_entries, decryptor)
                 if is_writable:
                     _erase_torn_rows(path, file)
+
+    def _list_files(self) -> list[Path]:
+        return list_feedback_files(self._data_directory)
 
 
 class GradeStore(RecordStore):

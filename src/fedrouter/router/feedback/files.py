@@ -89,7 +89,7 @@ def select_new_rows(
     erased_sets = list(filter(None, erased_sets))
     for index, row in enumerate(rows):
         key = row.get_key()
-        if erased_sets and any(_is_erased(row, erased_set) for erased_set in erased_sets):
+        if erased_sets and any(is_row_erased(row, erased_set) for erased_set in erased_sets):
             errors[index] = NotFoundError(f"the query of decision_id={row.query_id} was erased", "erased")
         elif (stored_row := rows[indices[key]] if key in indices else stored_rows.get(key)) is None:
             indices[key] = index
@@ -100,7 +100,7 @@ def select_new_rows(
     return indices
 
 
-def _is_erased(row: FeedbackRow | StoredEvaluation, erased_set: ErasedSet) -> bool:
+def is_row_erased(row: FeedbackRow | StoredEvaluation, erased_set: ErasedSet) -> bool:
     is_id_erased = hash_identifier("query_id", row.query_id) in erased_set.get_digests("query_id")
     return is_id_erased or erased_set.has_labels(parse_labels(row.client, row.matter))
 

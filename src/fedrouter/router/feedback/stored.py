@@ -4,7 +4,7 @@ import contextlib
 import itertools
 import os
 import time
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 
 import msgspec
 
@@ -14,11 +14,13 @@ from fedrouter.firm_store import decision_keys, grades
 from fedrouter.formats import key_files
 from fedrouter.formats.erasure_log import ErasedSet
 from fedrouter.formats.files import lock_directory, write_file_atomically
+from fedrouter.formats.identifiers import HASH_PREFIX
 from fedrouter.router.erasure.log import open_erasure_log
 from fedrouter.router.feedback.files import (
     FeedbackFiles,
     FeedbackRow,
     encode_row,
+    is_row_erased,
     list_feedback_files,
     mark_recent_feedback,
     select_new_rows,
@@ -27,11 +29,14 @@ from fedrouter.router.feedback.index import StoredEvaluation, parse_row
 from fedrouter.router.feedback.key_directory import KeyDirectory
 from fedrouter.router.feedback.keys import derive_secret_key
 from fedrouter.router.settings import NodeSettings
+from fedrouter.router.shared_store.sent_log import GRADES_DIRECTORY_NAME, SentLog, send_missing_lines
 from fedrouter.router.state.retention_clock import get_retention_time
 
 _IMPORT_STATE_NAME = "feedback-imported.v1.json"
 _IMPORT_ROW_COUNT = 256
 _REPEAT_SECONDS = 30.0
+
+_Entry = tuple[FeedbackRow | StoredEvaluation, bytes]  # A row and its line.
 
 
 class StoredFeedback:
@@ -43,15 +48,32 @@ class StoredFeedback:
             settings.feedback_retention_days,
             open_erasure_log(self._data_directory),
         )
-        self._marked_day_index = 0.0
+        self._marked_day_index, self._saved_key = 0.0, b""
+        self._sent_log = SentLog(self._data_directory / GRADES_DIRECTORY_NAME)
 
     def append_rows(self, day: str, rows: Sequence[FeedbackRow]) -> dict[int, FedRouterError]:
+        key = b""
+
         def encode_rows(get_key: Callable[[], bytes]) -> list[bytes]:
-            encryptor = DigestEncryptor(get_key()) if any(row.text_digest for row in rows) else None
+            nonlocal key
+            encryptor = DigestEncryptor(key := get_key()) if any(row.text_digest for row in rows) else None
             return [encode_row(row, encryptor) for row in rows]
 
-        errors = self._add_rows(rows, encode_rows)
+        def select_sent_lines() -> bytes:
+            """A calibration row is left out, because no erasure entry identifies an unattributed one."""
+            erased_set = self._erasure_log.get_erased_set()
+            return b"".join(
+                line + b"\n"
+                for row, line in stored_entries
+                if not (row.query_id.startswith(HASH_PREFIX) or (erased_set and is_row_erased(row, erased_set)))
+            )
+
+        errors, stored_entries = self._add_rows(rows, encode_rows)
+        self._sent_log.append_lines(select_sent_lines)
         with contextlib.suppress(OSError):
+            if key and key != self._saved_key:
+                key_files.save_key(get_key_directory(self._data_directory), key)
+                self._saved_key = key
             if (day_index := time.time() // 86_400) != self._marked_day_index:
                 mark_recent_feedback(self._data_directory)
                 self._marked_day_index = day_index
@@ -74,23 +96,37 @@ class StoredFeedback:
                 sizes = msgspec.json.decode(state_path.read_bytes(), type=dict[str, int])
             for path in paths:
                 if sizes.get(key := f"{store_id} {path.name}") != (size := os.path.getsize(path)):
-                    feedback_keys = key_files.load_keys(get_key_directory(self._data_directory))
-                    self._store.run(grades.add_feedback_keys, feedback_keys)
                     with path.open("rb") as file:
-                        entries = ((row, line.strip()) for line in file if (row := parse_row(line)))
-                        while page := list(itertools.islice(entries, _IMPORT_ROW_COUNT)):
-                            self._import_rows(page, path.stat().st_mtime)
+                        self._import_rows(_parse_lines(file), path.stat().st_mtime)
                     sizes[key] = size
                     write_file_atomically(state_path, msgspec.json.encode(sizes))
 
-    def _import_rows(self, entries: Sequence[tuple[StoredEvaluation, bytes]], write_time: float) -> None:
+    def send_missing_rows(self) -> None:
+        """Give the store the node's rows that it has confirmed and lost."""
+
+        def send_lines(lines: list[bytes], write_time: float, is_complete: bool) -> bool:
+            entries = list(_parse_lines(lines))
+            if keys := self._store.run(grades.find_missing_keys, [row.get_key() for row, _ in entries]):
+                self._import_rows((entry for entry in entries if entry[0].get_key() in keys), write_time)
+            return is_complete
+
+        send_missing_lines(self._store, self._data_directory / GRADES_DIRECTORY_NAME, send_lines)
+
+    def _import_rows(self, entries: Iterator[_Entry], write_time: float) -> None:
+        self._store.run(grades.add_feedback_keys, key_files.load_keys(get_key_directory(self._data_directory)))
+        while page := list(itertools.islice(entries, _IMPORT_ROW_COUNT)):
+            self._import_page(page, write_time)
+
+    def _import_page(self, entries: Sequence[_Entry], write_time: float) -> None:
         self._add_rows([row for row, _ in entries], lambda _: [line for _, line in entries], write_time)
 
     def _add_rows(
         self, rows: Sequence[FeedbackRow | StoredEvaluation], encode_rows: Callable[[Callable[[], bytes]], list[bytes]],
         write_time: float | None = None,
-    ) -> dict[int, FedRouterError]:  # fmt: skip
+    ) -> tuple[dict[int, FedRouterError], list[_Entry]]:  # fmt: skip
+        """Also return what the store now has under the keys of `rows`. A repeat may lack a label of its original."""
         errors: dict[int, FedRouterError] = {}
+        entries: list[_Entry] = []
 
         def select_rows(
             contents: Mapping[str, str], erased_set: ErasedSet, get_key: Callable[[], bytes]
@@ -98,10 +134,12 @@ class StoredFeedback:
             stored_rows = {key: row for key, content in contents.items() if (row := parse_row(content.encode()))}
             indices = select_new_rows(rows, stored_rows, [erased_set, self._erasure_log.get_erased_set()], errors)
             lines = encode_rows(get_key)
+            entries[:] = [(row, contents[key].encode()) for key, row in stored_rows.items()]
+            entries.extend((rows[index], lines[index]) for index in indices.values())
             return {key: lines[index].decode() for key, index in indices.items()}
 
         self._store.run(grades.add_grades, [row.get_key() for row in rows], select_rows, write_time)
-        return errors
+        return errors, entries
 
     def delete_expired_rows(self) -> None:
         if days := self._retention_days:
@@ -134,6 +172,10 @@ class GradeSharing:
                     decision_keys.share_decision_key(settings.store, key)
             StoredFeedback(settings).import_files()
             self._shared_ids, self._repeat_time = key_ids, time.monotonic() + _REPEAT_SECONDS
+
+
+def _parse_lines(lines: Iterable[bytes]) -> Iterator[_Entry]:
+    return ((row, line.strip()) for line in lines if (row := parse_row(line)))
 
 
 def open_feedback(settings: NodeSettings) -> FeedbackFiles | StoredFeedback:

@@ -29,6 +29,7 @@ from fedrouter.router.settings import NodeSettings
 from fedrouter.router.shared_store.audit import AuditUploader
 from fedrouter.router.shared_store.blend import BlendExchange
 from fedrouter.router.shared_store.pacing import UploadPacer
+from fedrouter.router.shared_store.sent_usage import send_missing_usage
 from fedrouter.router.shared_store.tables import record_table
 from fedrouter.router.state.block_list import BlockList, get_judge_model_path
 from fedrouter.router.state.locks import get_file_signature
@@ -41,6 +42,7 @@ _UPLOAD_INTERVAL_SECONDS = 1.0
 _KEY_INTERVAL_SECONDS = 0.25
 _ERASURE_INTERVAL_SECONDS = 1.0
 _EXPIRY_INTERVAL_SECONDS = 10.0
+_RESEND_INTERVAL_SECONDS = 2.0
 
 _logger = logging.getLogger(__name__)
 
@@ -71,11 +73,12 @@ class StoreFollower:
         self._pacer = UploadPacer(functools.partial(self._set_word, STORE_BATCH_RATE))
         self._uploader = AuditUploader(settings, self._report.follower_id, self._pacer)
         self._grade_sharing = grade_sharing = GradeSharing(settings)
-        stored_feedback = StoredFeedback(settings)
+        self._stored_feedback = stored_feedback = StoredFeedback(settings)
         self.loops: dict[str, Callable[[], None]] = {
             "store-poll": self._poll_repeatedly,
             "store-audit": lambda: self._repeat(self._upload_audit, _UPLOAD_INTERVAL_SECONDS, self._upload_event),
             "store-grades": lambda: self._repeat(grade_sharing.share_keys_and_files, _KEY_INTERVAL_SECONDS),
+            "store-resend": lambda: self._repeat(self._send_missing_rows, _RESEND_INTERVAL_SECONDS),
             "store-erasures": lambda: self._repeat(self._finish_erasures, _ERASURE_INTERVAL_SECONDS),
             "store-expiry": lambda: self._repeat(self._uploader.delete_expired_records, _EXPIRY_INTERVAL_SECONDS),
             "store-grade-expiry": lambda: self._repeat(stored_feedback.delete_expired_rows, _EXPIRY_INTERVAL_SECONDS),
@@ -214,6 +217,12 @@ class StoreFollower:
             self._pacer.finish_upload(is_successful)
         self._report.audit_revision = revision
         self._set_word(STORE_UPLOAD_MS, time_ms)
+
+    def _send_missing_rows(self) -> None:
+        settings = self._settings
+        with self._supervisor.guard_step("send_missing_usage"):
+            send_missing_usage(self._store, settings.data_directory, settings.name)
+        self._stored_feedback.send_missing_rows()
 
     def _finish_erasures(self) -> None:
         """This reads the whole store, so one node does it, and only if no `client erase` is running."""

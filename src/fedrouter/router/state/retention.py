@@ -11,6 +11,7 @@ from fedrouter.router.audit.reader import find_start_time_ms
 from fedrouter.router.audit.segments import Segment, TableKey, delete_old_segments, read_table_key
 from fedrouter.router.feedback.files import FeedbackFiles, list_feedback_files
 from fedrouter.router.settings import FEEDBACK_WINDOW_SECONDS, NodeSettings
+from fedrouter.router.shared_store.sent_log import delete_old_sent_files
 from fedrouter.router.state.retention_clock import get_retention_time, is_file_expired
 from fedrouter.router.state.shared_state import ACTIVE_VERSION, AUDIT_START_MS, SharedState
 from fedrouter.router.state.table_loader import get_blended_table_path, save_blended_table
@@ -21,6 +22,7 @@ RETAINED_BLEND_COUNT = 2 * RETAINED_TABLE_COUNT
 # Releases with an earlier audit format promised to keep records for as long as they fit.
 _FIRST_EXPIRING_FORMAT_VERSION = 5
 _CHECK_INTERVAL_SECONDS = 3600
+_SENT_CHECK_INTERVAL_SECONDS = 60
 
 
 class DirectoryRetention:
@@ -28,7 +30,7 @@ class DirectoryRetention:
         self._settings, self._state, self._tables = settings, state, tables
         self._directory = settings.data_directory
         self._change_times: list[int] = []
-        self._check_time = 0.0
+        self._check_time = self._sent_check_time = 0.0
         self._keys_by_segment: dict[Segment, TableKey | None] = {}
         self._attempted_keys: set[TableKey] = set()
 
@@ -37,6 +39,7 @@ class DirectoryRetention:
 
         Examining a month's segments takes a fraction of a second, so it needs a new file, upload or hour.
         """
+        self._delete_sent_files()
         directories = [self._directory / name for name in ("audit", "tables", "blends")]
         change_times = [path.stat().st_mtime_ns for path in directories if path.exists()]
         change_times.append(len(uploaded_segments or ()))
@@ -68,6 +71,11 @@ class DirectoryRetention:
         self._tables.delete_old_tables(versions)
         with contextlib.suppress(FileNotFoundError, NotADirectoryError):  # An erasure also deletes files there.
             self._delete_old_blends(now, versions.union(self._tables.list_versions()))
+
+    def _delete_sent_files(self) -> None:
+        if time.monotonic() >= self._sent_check_time:
+            self._sent_check_time = time.monotonic() + _SENT_CHECK_INTERVAL_SECONDS
+            delete_old_sent_files(self._directory, self._settings.feedback_retention_days)
 
     def _get_key(self, segment: Segment) -> TableKey | None:
         return self._keys_by_segment.get(segment) or read_table_key(self._directory, segment)

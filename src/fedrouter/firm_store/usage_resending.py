@@ -1,0 +1,45 @@
+"""Takes back the usage that a store from a backup lacks. See journal/resending-after-a-restore.md."""
+
+from collections.abc import Collection
+
+from sqlalchemy import Connection, delete, select
+
+from fedrouter.firm_store import bulk
+from fedrouter.firm_store.topic import LONG_TIMEOUT_SECONDS, STORE_TIME, create_insert
+from fedrouter.firm_store.usage import (
+    RETENTION_SECONDS,
+    SILENCE_SECONDS,
+    TOPIC,
+    Batch,
+    add_batch,
+    format_loss_id,
+    records,
+    writers,
+)
+
+# An expired record is still in the totals, and would count twice.
+_MAX_AGE_SECONDS = RETENTION_SECONDS - 86_400
+
+
+@TOPIC.procedure("read", LONG_TIMEOUT_SECONDS)
+def find_missing_ids(connection: Connection, record_ids: Collection[str]) -> set[str]:
+    is_selected = bulk.is_in_index(connection, records.c.decision_id, record_ids)
+    return set(record_ids).difference(connection.scalars(select(records.c.decision_id).where(is_selected)))
+
+
+@TOPIC.procedure("shared", LONG_TIMEOUT_SECONDS)
+def add_resent_batch(connection: Connection, batch: Batch, node: str) -> bool:
+    """Return whether no record was too old. An unknown writer becomes a gap, until it is heard or closed."""
+    now = connection.execute(select(STORE_TIME)).scalar_one()
+    start_time = min(now - SILENCE_SECONDS - 1, *(record.time for record in batch.records))
+    values = batch.writer_id, node, 0, start_time, start_time, False, None
+    connection.execute(create_insert(connection, writers).values(values).on_conflict_do_nothing())
+    recent_records = [record for record in batch.records if record.time > now - _MAX_AGE_SECONDS]
+    add_batch(connection, batch._replace(records=recent_records))
+    return len(recent_records) == len(batch.records)
+
+
+@TOPIC.procedure("shared")
+def delete_loss(connection: Connection, writer_id: str, sequence: int) -> None:
+    """Undo `add_loss`."""
+    connection.execute(delete(writers).where(writers.c.writer_id == format_loss_id(writer_id, sequence)))
