@@ -8,6 +8,8 @@ import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from fedrouter.numerics.arrays import Array
+from fedrouter.numerics.compilation import define_kernel
+from fedrouter.numerics.xxh3 import hash_range
 
 
 def get_string_buffers(text: pa.Array) -> tuple[NDArray[np.int32], NDArray[np.uint8]]:
@@ -29,6 +31,43 @@ def join_strings(strings: pa.Array) -> tuple[bytes, Array]:
 def select_strings(strings: pa.Array, indices: Array) -> pa.Array:
     """`indices` must ascend."""
     return strings if len(indices) == len(strings) else strings.take(indices)
+
+
+def check_utf_8(strings: pa.Array) -> None:
+    """Raise ArrowInvalid unless each string is UTF-8. Arrow validates one long string several times faster."""
+    offsets, data = get_string_buffers(strings)
+    if offsets[0] < offsets[-1]:
+        # The bytes are split only before a continuation byte, which cannot start a valid string.
+        starts = offsets[(data.take(offsets, mode="clip") >> 6 == 2) & (offsets < offsets[-1])]
+        bounds = np.concatenate([offsets[:1], starts, offsets[-1:]])
+        pa.StringArray.from_buffers(len(bounds) - 1, pa.py_buffer(bounds), strings.buffers()[2]).validate(full=True)
+
+
+def trim_strings(strings: pa.Array) -> pa.Array:
+    """Return `pc.utf8_trim_whitespace`, without a copy if no string changes."""
+    offsets, data = get_string_buffers(strings)
+    if offsets[0] == offsets[-1]:
+        return strings
+    # As an int8, a byte of a character outside ASCII is negative.
+    first_bytes, last_bytes = (data.view(np.int8).take(ends, mode="clip") for ends in (offsets[:-1], offsets[1:] - 1))
+    if not len(rows := np.flatnonzero(np.minimum(first_bytes, last_bytes) <= ord(" "))):
+        return strings
+    candidates = strings.take(rows)
+    return strings if pc.utf8_trim_whitespace(candidates).equals(candidates) else pc.utf8_trim_whitespace(strings)
+
+
+def hash_texts(strings: pa.Array) -> NDArray[np.uint64]:
+    """Return the nonzero XXH3 of each string, or 0 for null."""
+    _load_hashing_kernel()(*get_string_buffers(strings), hashes := np.empty(len(strings), np.uint64))
+    if strings.null_count:
+        hashes *= strings.is_valid().to_numpy(zero_copy_only=False)
+    return hashes
+
+
+@define_kernel((np.int32, 1), (np.uint8, 1), (np.uint64, 1), nogil=True)
+def _load_hashing_kernel(offsets: Array, data: Array, hashes: Array) -> None:
+    for row in range(len(hashes)):
+        hashes[row] = max(hash_range(data, offsets[row], offsets[row + 1] - offsets[row]), np.uint64(1))
 
 
 def convert_strings(strings: pa.Array, is_selected: pa.Array, convert: Callable[[list[str]], list[str]]) -> pa.Array:

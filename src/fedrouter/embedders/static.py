@@ -23,7 +23,7 @@ from fedrouter.embedders.question import (
     load_question_kernel,
     search_samples,
 )
-from fedrouter.embedders.text_digest import load_folding_kernel
+from fedrouter.embedders.text_digest import load_digest_kernel
 from fedrouter.embedders.word_filter import WordFilter
 from fedrouter.embedders.wordpiece import UNKNOWN_ID_COUNT, StaticTokenizer, load_token_kernel
 from fedrouter.embedders.words import FilteredTexts, load_filter_kernel, load_slot_kernel
@@ -198,7 +198,7 @@ def _load_pooling_kernel(
 
 
 KERNEL_LOADERS = (
-    load_folding_kernel,
+    load_digest_kernel,
     load_slot_kernel,
     load_filter_kernel,
     load_question_kernel,

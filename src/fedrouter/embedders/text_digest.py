@@ -7,19 +7,26 @@ from collections.abc import Sequence
 
 import numpy as np
 import xxhash
+from numpy import uint64
 from numpy.typing import NDArray
 
-from fedrouter.embedders.words import join_texts
+from fedrouter.embedders.word_hashes import VECTOR_SIZE, copy_padded_text, is_alphanumeric, pad_text
+from fedrouter.embedders.words import join_texts, read_code_point
 from fedrouter.formats.erasure_log import ErasedSet
 from fedrouter.numerics.arrays import Array
-from fedrouter.numerics.compilation import define_kernel, is_compiling
+from fedrouter.numerics.byte_access import read_integer, write_integer
+from fedrouter.numerics.compilation import compile_inline, define_kernel, is_compiling
 from fedrouter.numerics.hashing import extend_keys
+from fedrouter.numerics.xxh3 import hash_range
 
 _ERROR_HANDLER_NAME = "fedrouter.text_digest"
 _FOLDED_BYTES = bytes(byte if byte > 127 or chr(byte).isalnum() else ord(" ") for byte in range(256)).lower()
-_SPACE, _NEWLINE = b" \n"
+_SPACE = ord(" ")
 # Below this many characters, calling the kernel costs more than it saves.
 _MIN_KERNEL_LENGTH = 500
+# The kernel folds a character only into at most this many times its size.
+_MAX_GROWTH = 3
+_LOW_BITS, _HIGH_BITS = uint64(0x0101010101010101), uint64(0x8080808080808080)
 
 
 @functools.lru_cache(1 << 16)
@@ -48,15 +55,49 @@ def compute_text_digests(texts: Sequence[str]) -> list[int]:
 
     Case, spacing, punctuation, Unicode form and invisible characters do not count, because an export can change them.
     """
-    contents = [text.encode("ascii", _ERROR_HANDLER_NAME) for text in texts]
-    if sum(map(len, contents)) < _MIN_KERNEL_LENGTH or is_compiling():
-        contents = [b" ".join(content.translate(_FOLDED_BYTES).split()) for content in contents]
-    else:
-        contents = fold_ascii_texts(*join_texts(contents))
-    return [
-        xxhash.xxh3_64_intdigest(content or text.strip().encode(errors="replace")) or 1
-        for content, text in zip(contents, texts, strict=True)
-    ]
+    if sum(map(len, texts)) < _MIN_KERNEL_LENGTH or is_compiling():
+        return list(map(_compute_digest, texts))
+    content, sizes = join_texts([text.encode(errors="surrogatepass") for text in texts])
+    return list(compute_joined_digests(content, sizes).tolist())
+
+
+def compute_joined_digests(content: bytes, sizes: Array) -> NDArray[np.uint64]:
+    """Return `compute_text_digest` of each of the joined UTF-8 texts."""
+    digests, characters = np.empty(len(sizes), np.uint64), _get_folded_characters()
+    scratch = np.empty((3, _MAX_GROWTH * int(sizes.max(initial=0)) + 2 * VECTOR_SIZE), np.uint8)
+    row = start = 0
+    while True:
+        row, start = load_digest_kernel()(content, sizes, row, start, characters, scratch, digests)
+        if row == len(sizes):
+            return digests
+        text = content[start : start + sizes[row]].decode(errors="surrogatepass")
+        if not _add_characters(characters, text):
+            digests[row], row, start = _compute_digest(text), row + 1, start + int(sizes[row])
+
+
+def _add_characters(characters: Array, text: str) -> bool:
+    """Enter the folded forms of the characters of `text`, and return whether one was missing."""
+    has_changed = False
+    for character in set(text):
+        if not (character.isascii() or characters[ord(character)]):
+            size = len(folded := _fold_character(character))
+            if size <= min(_MAX_GROWTH * len(character.encode(errors="surrogatepass")), 7):
+                characters[ord(character)], has_changed = int.from_bytes(folded, "little") + (size + 1 << 56), True
+    return has_changed
+
+
+def _compute_digest(text: str) -> int:
+    content = b" ".join(text.encode("ascii", _ERROR_HANDLER_NAME).translate(_FOLDED_BYTES).split())
+    return xxhash.xxh3_64_intdigest(content or text.strip().encode(errors="replace")) or 1
+
+
+@functools.cache
+def _get_folded_characters() -> Array:
+    """Return, by code point, the folded bytes of a character and in the top byte 1 more than their count.
+
+    The entry is 0 until the character occurs, and also if its folded form is too long.
+    """
+    return np.zeros(0x110000, np.uint64)
 
 
 def apply_digest_key(digests: Array, key: int) -> NDArray[np.uint64]:
@@ -77,23 +118,67 @@ def find_erased_texts(erased_set: ErasedSet, texts: Sequence[str]) -> NDArray[np
     return find_erased_digests(erased_set, np.array(compute_text_digests(texts), np.uint64))
 
 
-def fold_ascii_texts(content: bytes, sizes: Array) -> list[bytes]:
-    """Return what the digest hashes of each joined text, if that text is ASCII and has a word."""
-    output = np.empty(len(content) + len(sizes), np.uint8)
-    return output[: load_folding_kernel()(content, sizes, _FOLDED_BYTES, output)].tobytes().split(b"\n")[:-1]
+@compile_inline
+def _fold_characters(source: Array, size: int, characters: Array, output: Array) -> int:
+    """Write `source[:size]` to `output` with its characters outside ASCII folded. Return 0 if one is missing."""
+    index = position = 0
+    while index < size:
+        value = read_integer(source, index)
+        write_integer(output, position, value)
+        other_bits = value & _HIGH_BITS
+        if not other_bits:
+            index, position = index + 8, position + 8
+            continue
+        # The count of the bytes before the first one outside ASCII.
+        count = np.int64(((other_bits ^ other_bits - uint64(1)) >> uint64(8) & _LOW_BITS) * _LOW_BITS >> uint64(56))
+        code_point, index = read_code_point(source, index + int(count), size)
+        entry = characters[uint64(min(code_point, len(characters) - 1))]
+        if not entry:
+            return 0
+        write_integer(output, position + count, entry)
+        position += int(count + np.int64(entry >> uint64(56))) - 1
+    return position - (index - size)
 
 
-@define_kernel(bytes, (np.int64, 1), bytes, (np.uint8, 1), nogil=True)
-def load_folding_kernel(content: bytes, sizes: Array, folded_bytes: bytes, output: Array) -> int:
-    """Write a line to `output` for each text: its folded words with single spaces between them. Return the size."""
-    start = position = 0
-    for row in range(len(sizes)):
-        first_position, was_word = position, False
-        for index in range(start, start + sizes[row]):
-            output[np.uint64(position)] = byte = folded_bytes[np.uint64(content[np.uint64(index)])]
-            position += (byte != _SPACE) | was_word
-            was_word = byte != _SPACE
-        position -= position > first_position and not was_word
-        output[position] = _NEWLINE
-        start, position = start + sizes[row], position + 1
-    return position
+@compile_inline
+def _join_words(text: Array, size: int, output: Array) -> int:
+    """Write the lowered words of the padded `text` to `output`, with single spaces between them. Return the size."""
+    for offset in range(0, size, VECTOR_SIZE):
+        for index in range(VECTOR_SIZE):
+            byte = text[uint64(offset + index)]
+            word_byte = np.uint8(byte | 0x20) if is_alphanumeric(byte) else np.uint8(0)
+            text[uint64(offset + index)] = byte if byte >= 0x80 else word_byte
+    position, previous_bits = 0, uint64(0)
+    for offset in range(0, size, 8):
+        value = read_integer(text, offset)
+        # No byte of a word is below 0x20.
+        word_bits = (value | value << uint64(1) | value << uint64(2)) & _HIGH_BITS
+        value |= (word_bits ^ _HIGH_BITS) >> uint64(2)
+        dropped_bits = (word_bits | word_bits << uint64(8) | previous_bits) ^ _HIGH_BITS
+        previous_bits, count = word_bits >> uint64(56), (dropped_bits >> uint64(7)) * _LOW_BITS >> uint64(56)
+        while True:  # Dropping at most one byte causes no branch.
+            kept_bits = ((dropped_bits & uint64(0) - dropped_bits) >> uint64(7)) - uint64(1)
+            value = value & kept_bits | value >> uint64(8) & ~kept_bits
+            dropped_bits = (dropped_bits & dropped_bits - uint64(1)) >> uint64(8)
+            if not dropped_bits:
+                break
+        write_integer(output, position, value)
+        position += 8 - int(np.int64(count))
+    return position - (position > 0 and output[position - 1] == _SPACE)
+
+
+@define_kernel(bytes, (np.int64, 1), int, int, (np.uint64, 1), (np.uint8, 2), (np.uint64, 1), nogil=True)
+def load_digest_kernel(
+    content: bytes, sizes: Array, first_row: int, start: int, characters: Array, scratch: Array, digests: Array
+) -> tuple[int, int]:
+    """Return the row and the offset of the first text that has no word or a character outside `characters`, or n."""
+    for row in range(first_row, len(sizes)):
+        size, text = sizes[row], scratch[0]
+        if copy_padded_text(text, content, start, start + size):
+            size, text = _fold_characters(scratch[0], size, characters, scratch[1]), scratch[1]
+            pad_text(text, size)
+        size = _join_words(text, size, scratch[2])
+        if not size:
+            return row, start
+        digests[row], start = max(hash_range(scratch[2], 0, size), uint64(1)), start + sizes[row]
+    return len(sizes), start

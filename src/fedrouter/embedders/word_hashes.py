@@ -10,6 +10,7 @@ import numpy as np
 from numpy import uint64
 
 from fedrouter.numerics.arrays import Array
+from fedrouter.numerics.byte_access import read_integer
 from fedrouter.numerics.compilation import compile_inline
 from fedrouter.numerics.hashing import HASH_FACTOR
 
@@ -17,9 +18,33 @@ _SECOND_FACTOR = 0xC2B2AE3D27D4EB4F
 BLOCK_SIZE = 16
 # A masked copy is followed by this many zeros.
 PADDING_SIZE = BLOCK_SIZE + 1
+# A loop over this many bytes becomes a few vector instructions. One over a text's size ends in a slow scalar loop.
+VECTOR_SIZE = 64
 _BLOCK_MASKS = np.array([divmod((1 << 8 * size) - 1, 1 << 64) for size in range(BLOCK_SIZE + 1)], np.uint64)
 
 # Indexes are unsigned, which spares Numba's test for a negative index.
+
+
+@compile_inline
+def copy_padded_text(text: Array, content: bytes, start: int, end: int) -> bool:
+    """Write the text and then VECTOR_SIZE zeros to `text`. Return False only if it is ASCII."""
+    all_bits, vector_end = np.uint8(0), 0
+    while start + vector_end < min(end, len(content) - VECTOR_SIZE):
+        for index in range(VECTOR_SIZE):
+            text[uint64(vector_end + index)] = byte = np.uint8(content[uint64(start + vector_end + index)])
+            all_bits = np.uint8(all_bits | byte)
+        vector_end += VECTOR_SIZE
+    for index in range(vector_end, end - start):
+        text[uint64(index)] = byte = np.uint8(content[uint64(start + index)])
+        all_bits = np.uint8(all_bits | byte)
+    pad_text(text, end - start)
+    return bool(all_bits >= 0x80)
+
+
+@compile_inline
+def pad_text(text: Array, size: int) -> None:
+    for index in range(VECTOR_SIZE):
+        text[uint64(size + index)] = 0
 
 
 @compile_inline
@@ -41,14 +66,6 @@ def list_word_starts(masked: Array, size: int, is_start: Array, starts: Array) -
 
 
 @compile_inline
-def _read_integer(masked: Array, offset: Any) -> Any:
-    value = uint64(0)
-    for index in range(8):  # LLVM merges these into one load.
-        value |= uint64(masked[offset + uint64(index)]) << uint64(8 * index)
-    return value
-
-
-@compile_inline
 def _mix_block(low: Any, high: Any) -> Any:
     value = low * uint64(HASH_FACTOR)
     value = (value ^ value >> uint64(32) ^ high) * uint64(_SECOND_FACTOR)
@@ -61,8 +78,8 @@ def hash_word(masked: Array, start: Any, end: Any) -> Any:
     word_hash, offset = uint64(0), uint64(start)
     while True:
         size = min(uint64(end) - offset, uint64(BLOCK_SIZE))
-        low = _read_integer(masked, offset) & _BLOCK_MASKS[size, 1]
-        high = _read_integer(masked, offset + uint64(8)) & _BLOCK_MASKS[size, 0]
+        low = read_integer(masked, offset) & _BLOCK_MASKS[size, 1]
+        high = read_integer(masked, offset + uint64(8)) & _BLOCK_MASKS[size, 0]
         word_hash = _mix_block(word_hash ^ low, high)
         offset += uint64(BLOCK_SIZE)
         if offset >= uint64(end) or not masked[offset]:

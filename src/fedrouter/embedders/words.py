@@ -124,7 +124,7 @@ def split_texts(output: Array, ends: Array) -> list[bytes]:
 
 
 @compile_inline
-def read_code_point(content: bytes, index: int, end: int) -> tuple[int, int]:
+def read_code_point(content: bytes | Array, index: int, end: int) -> tuple[int, int]:
     """Return the UTF-8 character at `index`, and the index after it."""
     code_point = np.int64(content[uint64(index)])
     index += 1

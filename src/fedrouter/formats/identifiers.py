@@ -33,6 +33,9 @@ _EXPONENT_PATTERN = re.compile(r"\d(?:\.\d{1,20})?e\+\d\d", re.ASCII)
 # A string in JSON or Python, and the two ways in which a spreadsheet keeps a number as text.
 _QUOTED_PATTERN = re.compile(r"""=?("(?:[^"\\]|\\.)*+")|('(?:[^'\\]|\\.)*+')|'(\d[^']*)""", re.DOTALL)
 _SPACE_PATTERN = re.compile(r"(?<!\d) | (?!\d)")
+_DIGIT_PATTERN = re.compile(r"\d")
+# Text that is neither quoted nor a list of any form, and has no note.
+_SINGLE_LABEL_PATTERN = re.compile(r"\w[^][{}(),;|\n]*+")
 _LIST_PATTERN = re.compile(r"\[.*]|\{.*}|\(.*\)", re.DOTALL)
 _TOKEN_PATTERN = re.compile(
     r"""
@@ -100,14 +103,16 @@ def get_short_decision_id(value: str) -> str:
 
 def normalize_label(value: object) -> str:
     """Ignore case, repeated spaces, Unicode form, initial zeros, invisible characters, and styles of punctuation."""
-    text = str(value).translate(PLAIN_PUNCTUATION)
+    if (text := str(value)).isascii() and text.isprintable():
+        return _fold_label(text)
+    text = text.translate(PLAIN_PUNCTUATION)
     characters = (entry for entry in text if entry.isspace() or unicodedata.category(entry) not in ("Cc", "Cf"))
     return _fold_label(text if text.isprintable() else "".join(characters))
 
 
 def _fold_label(text: str) -> str:
     text = " ".join(unicodedata.normalize("NFKC", text).casefold().split()).rstrip(".")
-    return re.sub(r"^0*(\d+)(\.0+)?$", r"\1", text)
+    return re.sub(r"^0*(\d+)(\.0+)?$", r"\1", text) if text[:1].isdigit() else text
 
 
 @lru_cache(maxsize=1 << 14)
@@ -124,6 +129,8 @@ def canonicalize_label(label: str) -> str:
         return text
     if _EXPONENT_PATTERN.fullmatch(text) and (number := decimal.Decimal(text)) == int(number):
         return str(int(number))
+    if not _DIGIT_PATTERN.search(text):
+        return text.replace(" ", "").rstrip(".")
     text = _SPACE_PATTERN.sub("", _LEADING_ZEROS_PATTERN.sub(r"\1", text) if "0" in text else text)
     return text.rstrip(".")
 
@@ -278,6 +285,8 @@ def split_label(text: str, kind: IdentifierKind = "client") -> list[str]:
     These are the entries of a list, or the IDs and names of an object, as JSON, Python or PostgreSQL writes them.
     Other text names itself, each part of `Acme; Beta`, and the name after a note as in `[Closed] Acme`.
     """
+    if _SINGLE_LABEL_PATTERN.fullmatch(text):
+        return [text.strip()]
     if (unwrapped_text := _unwrap_label(text).strip()) != (text := text.strip()):
         return list(dict.fromkeys([text, *split_label(unwrapped_text, kind)]))
     if _is_collection(text):
@@ -297,6 +306,8 @@ def list_possible_labels(text: str) -> list[str]:
 
     `Acme, Beta` can be two labels, and `Smith, John` is one.
     """
+    if _SINGLE_LABEL_PATTERN.fullmatch(text):
+        return list(dict.fromkeys([text := text.strip(), remove_number_format(text)]))
     labels = split_label(text)
     if (text := text.strip()).startswith(("[", "{", "(")):
         words = re.findall(r"""'([^']*)'|"([^"]*)"|([^][{}(),'"\s]+)""", text)

@@ -5,13 +5,15 @@ from hypothesis import strategies as st
 
 from fedrouter.embedders import text_digest
 
+PARTS = st.sampled_from([*"aB7 \n.-_é\u0301ß\u2019\u200b合\0\ud800\ufdfa\u00bd한😀", "A" * 60, " " * 60])
+
 
 @settings(max_examples=300)
-@given(st.lists(st.text("aB7 \n.-_é\u0301ß\u2019\u200b合", max_size=12), max_size=5))
+@given(st.lists(st.lists(PARTS, max_size=12).map("".join), max_size=5))
 def test_kernel_equals_the_reference(texts):
-    expected = list(map(text_digest.compute_text_digest, texts))
+    expected = list(map(text_digest._compute_digest, texts))
     with mock.patch.object(text_digest, "_MIN_KERNEL_LENGTH", 0):
-        assert text_digest.compute_text_digests(texts) == expected
+        assert text_digest.compute_text_digests(texts * 2) == expected * 2
 
 
 def test_digest_keeps_its_value():

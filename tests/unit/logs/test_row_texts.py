@@ -33,6 +33,7 @@ PARTS = [
         '"',
         "f(",
     ),
+    *("a" * 60, "a " * 30),
     *("redacted-by-litellm", "litellm_truncated", "Message(role='user', content='a')", '"{\\"prompt\\": \\"a\\"}"'),
     *('[{"role": "user", "content": "a"}]', "[{'role': 'user', 'content': 'a'}]"),
 ]
@@ -63,6 +64,7 @@ def test_texts_are_trimmed_as_python_does():
     assert extract_all_texts(pa.array(cells))[0].strings.to_pylist() == list(map(str.strip, cells))
 
 
-def test_string_column_with_invalid_utf8_is_refused():
+@pytest.mark.parametrize("cells", [[b"the \xff lease"], [b"the caf\xc3", b"", b"\xa9 lease"]])
+def test_string_column_with_invalid_utf8_is_refused(cells):
     with pytest.raises(pa.ArrowInvalid):
-        extract_all_texts(pa.array([b"the \xff lease"]).view(pa.string()))
+        extract_all_texts(pa.array(cells).view(pa.string()))

@@ -1,8 +1,7 @@
 """Finds the clients and matters of each row, wherever a log keeps them, and applies `[exclude]`."""
 
 import re
-from array import array
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from functools import lru_cache
 from typing import Any, NamedTuple
 
@@ -12,21 +11,11 @@ from numpy.typing import NDArray
 
 from fedrouter.client.logs.columns import RawBatch, decode_json_cell, normalize_name
 from fedrouter.client.logs.config import LogConfig
+from fedrouter.client.logs.label_table import LABEL_KINDS, LabelNames, get_label_table
 from fedrouter.client.logs.presets import PRESETS
-from fedrouter.client.logs.scalars import encode_labels
-from fedrouter.formats.identifiers import (
-    NULL_SPELLINGS,
-    PLACEHOLDERS,
-    IdentifierKind,
-    hash_identifier,
-    is_own_key,
-    list_possible_labels,
-    list_stored_digests,
-    normalize_label,
-    split_label,
-)
+from fedrouter.client.logs.scalars import convert_identifiers, convert_type
+from fedrouter.formats.identifiers import NULL_SPELLINGS, PLACEHOLDERS, IdentifierKind, hash_identifier, is_own_key
 
-LABEL_KINDS: tuple[IdentifierKind, ...] = ("client", "matter")
 _NAME_SUFFIXES = ("", "_id", "_name", "_number")
 _KINDS_BY_KEY = {normalize_name(kind + suffix): kind for kind in LABEL_KINDS for suffix in _NAME_SUFFIXES}
 _BINARY_TYPES = pa.binary(), pa.large_binary()
@@ -51,7 +40,11 @@ class Labels(NamedTuple):
 
     def split_first(self, row_count: int) -> "tuple[NDArray[np.uint64], Labels]":
         """Return the first hash of each row, or 0, and the other pairs."""
-        first_hashes, positions = np.zeros(row_count, np.uint64), np.full(row_count, len(self.rows))
+        first_hashes = np.zeros(row_count, np.uint64)
+        if (self.rows[1:] > self.rows[:-1]).all():
+            first_hashes[self.rows] = self.hashes
+            return first_hashes, Labels(self.rows[:0], self.hashes[:0])
+        positions = np.full(row_count, len(self.rows))
         np.minimum.at(positions, self.rows, np.arange(len(self.rows)))
         first_hashes[self.rows] = self.hashes[positions[self.rows]]
         is_extra = self.hashes != first_hashes[self.rows]
@@ -71,7 +64,7 @@ class RowLabels(NamedTuple):
 
     by_kind: dict[IdentifierKind, Labels]
     possible: Labels
-    names: Sequence[str] = ()
+    names: Sequence[LabelNames] = ()
 
 
 def list_label_columns(config: LogConfig, kind: IdentifierKind) -> list[str]:
@@ -93,18 +86,18 @@ def read_labels(batch: RawBatch, erased_digests: frozenset[int]) -> RowLabels:
     """A label that `erased_digests` has only in an earlier stored form also gets that digest."""
     certain_parts: dict[IdentifierKind, list[Labels]] = {kind: [] for kind in LABEL_KINDS}
     possible_parts, names = [], []
-    for role, texts, rows, indices in _read_label_texts(batch):
-        possible_digests, certain_digests = zip(*map(_create_cell_hasher(role, erased_digests), texts), strict=True)
-        possible_parts.append(_expand_digests(possible_digests, rows, indices))
+    for role, is_column, rows, cells in _read_label_cells(batch):
+        cell_names, possible, certain = get_label_table(role, is_column, erased_digests).look_up_cells(cells)
+        possible_parts.append(Labels(*possible.expand_lists(rows, cell_names.indices)))
         if role in LABEL_KINDS:
-            certain_parts[role].append(_expand_digests(certain_digests, rows, indices))
-            names += texts
+            certain_parts[role].append(Labels(*certain.expand_lists(rows, cell_names.indices)))
+            names.append(cell_names)
     by_kind = {kind: join_labels(parts) for kind, parts in certain_parts.items()}
     return RowLabels(by_kind, join_labels(possible_parts), names)
 
 
-def _read_label_texts(batch: RawBatch) -> Iterator[tuple[str, list[str], NDArray[np.intp], NDArray[np.integer]]]:
-    """Yield a role, texts, and pairs of a row index and an index into those texts."""
+def _read_label_cells(batch: RawBatch) -> Iterator[tuple[str, bool, NDArray[np.intp], pa.Array]]:
+    """Yield a role, whether the cells are a column's, row indices, and the string cell of each."""
     for field_name, cells in batch.cells.items():
         role, separator, _ = field_name.partition(":")
         if separator and role == "metadata":
@@ -114,23 +107,16 @@ def _read_label_texts(batch: RawBatch) -> Iterator[tuple[str, list[str], NDArray
                     pairs.setdefault(found_role, []).append((row, text))
             for found_role, entries in pairs.items():
                 rows, texts = zip(*entries, strict=True)
-                yield found_role, list(texts), np.array(rows, np.intp), np.arange(len(rows))
+                yield found_role, False, np.array(rows, np.intp), pa.array(texts, pa.string())
         elif separator and role in (*LABEL_KINDS, "possible"):
             if role == "possible" and (pa.types.is_fixed_size_binary(cells.type) or cells.type in _BINARY_TYPES):
                 cells = pa.array(
                     [(cell and cell.decode(errors="replace")) or None for cell in cells.to_pylist()], pa.string()
                 )
-            distinct_texts, indices = encode_labels(cells)
-            yield role, distinct_texts, np.arange(len(indices)), indices
-
-
-def _expand_digests(digests: Sequence[bytes], rows: NDArray[np.intp], indices: NDArray[np.integer]) -> Labels:
-    """Give each of `rows` the packed digests that its entry of `indices` selects."""
-    counts = np.fromiter(map(len, digests), np.intp, len(digests)) // 8
-    row_counts = counts[indices]
-    offsets = np.repeat(counts.cumsum()[indices] - row_counts.cumsum(), row_counts)
-    hashes = np.frombuffer(b"".join(digests), np.uint64)
-    return Labels(np.repeat(rows, row_counts), hashes[offsets + np.arange(len(offsets))])
+            cells = cells.dictionary_decode() if pa.types.is_dictionary(cells.type) else cells
+            is_string = pa.types.is_string(cells.type) or pa.types.is_large_string(cells.type)
+            strings = convert_type(cells, pa.string()) if is_string else convert_identifiers(cells)
+            yield role, True, np.arange(len(cells)), strings
 
 
 def _iterate_labels(cell: Any) -> Iterator[tuple[str, str]]:
@@ -177,21 +163,3 @@ def _get_role(key: str) -> str | None:
     """OpenTelemetry flattens keys, as in `langfuse.trace.metadata.client`, and a header is `x-fedrouter-client`."""
     name = normalize_name(key.rpartition(".")[2]).removeprefix("xfedrouter")
     return "possible" if name.endswith(("tags", "user", "userid", "teamalias")) else _KINDS_BY_KEY.get(name)
-
-
-@lru_cache(maxsize=3)
-def _create_cell_hasher(role: str, erased_digests: frozenset[int]) -> Callable[[str], tuple[bytes, bytes]]:
-    """Return a function that gives the packed digests of the labels that a cell may name, and of those that it does."""
-    kinds = [kind for kind in LABEL_KINDS if role in (kind, "possible")]
-
-    @lru_cache(maxsize=1 << 17)
-    def hash_cell(text: str) -> tuple[bytes, bytes]:
-        labels = list(filter(normalize_label, list_possible_labels(text)))
-        possible, certain = array("Q", [hash_identifier(kind, label) for kind in kinds for label in labels]), array("Q")
-        for label in filter(normalize_label, split_label(text, role)) if role in LABEL_KINDS else ():
-            certain.append(digest := hash_identifier(kinds[0], label))
-            if erased_digests and digest not in erased_digests:
-                certain.extend(erased_digests.intersection(list_stored_digests(kinds[0], label)).difference(certain))
-        return possible.tobytes(), certain.tobytes()
-
-    return hash_cell

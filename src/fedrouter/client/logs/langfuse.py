@@ -11,9 +11,12 @@ from numpy.typing import NDArray
 
 from fedrouter.client.logs.columns import FieldRequest, RawBatch, decode_json_cell
 from fedrouter.client.logs.config import LogConfig
-from fedrouter.client.logs.labels import LABEL_KINDS, Labels, RowLabels, join_labels, read_labels, request_label_fields
+from fedrouter.client.logs.label_table import LABEL_KINDS, LabelNames
+from fedrouter.client.logs.labels import Labels, RowLabels, join_labels, read_labels, request_label_fields
 from fedrouter.client.logs.readers import list_segments, map_batches
 from fedrouter.client.logs.scalars import hash_identifiers, match_labels, parse_timestamps
+from fedrouter.client.string_arrays import hash_texts
+from fedrouter.numerics.key_index import KeyIndex
 
 _OBSERVATION_DTYPE = np.dtype(
     [("id", "u8"), ("trace", "u8"), ("time", "i8"), ("file", "i4"), ("row", "i8"), ("is_generation", "?")]
@@ -46,7 +49,7 @@ class LangfuseIndex:
         request = FieldRequest({name: (name,) for name in names} | request_label_fields(config), ["id"])
         file_indices = {path: index for index, path in enumerate(observation_files)}
         observation_parts = [np.empty(0, _OBSERVATION_DTYPE)]
-        self._trace_names: set[str] = set()
+        trace_names, seen_keys = list[str](), KeyIndex()
         label_parts: dict[tuple[str, bool], list[NDArray[Any]]] = {}
 
         def add_labels(key: tuple[str, bool], traces: NDArray[np.uint64], hashes: NDArray[np.uint64]) -> None:
@@ -65,9 +68,11 @@ class LangfuseIndex:
                 add_labels((kind, is_trace), traces[rows], hashes)
             add_labels(("possible", True), traces[labels.possible.rows], labels.possible.hashes)
             if is_trace:
-                self._trace_names.update(labels.names)
+                trace_names += [name for names in labels.names for name in names.list_new_names(seen_keys)]
             else:
                 observation_parts.append(_describe_observations(batch, traces, file_indices[batch.path]))
+        name_keys = hash_texts(pa.array(trace_names, pa.string()))
+        self._trace_names = LabelNames(trace_names, np.arange(len(trace_names)), name_keys)
         self._labels = {key: _sort_labels(np.concatenate(parts)) for key, parts in label_parts.items()}
         # An updated observation is exported again, and an export can hold it in both tables. The last version counts.
         observations = np.concatenate(observation_parts)
@@ -94,7 +99,7 @@ class LangfuseIndex:
             by_kind[kind] = join_labels([own_labels, self._look_up_labels((kind, False), unlabeled_traces)])
         rows, hashes = join_labels([labels.possible, self._look_up_labels(("possible", True), traces)])
         indices = np.unique(hashes + rows.astype(np.uint64), return_index=True)[1]
-        return RowLabels(by_kind, Labels(rows[indices], hashes[indices]), [*labels.names, *self._trace_names])
+        return RowLabels(by_kind, Labels(rows[indices], hashes[indices]), [*labels.names, self._trace_names])
 
     def _look_up_labels(self, key: tuple[str, bool], traces: NDArray[np.uint64]) -> Labels:
         sorted_traces, hashes = self._labels.get(key, (traces[:0], traces[:0]))

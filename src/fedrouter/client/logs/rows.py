@@ -15,7 +15,8 @@ from fedrouter.client.logs import scalars
 from fedrouter.client.logs.columns import FieldRequest, FileSegment, RawBatch
 from fedrouter.client.logs.config import MAX_COST_USD, LogConfig
 from fedrouter.client.logs.joins import KEY_COLUMNS, EmbeddingJoin, ScoreJoin, parse_quality, request_key_fields
-from fedrouter.client.logs.labels import LABEL_KINDS, Labels, RowLabels, join_labels, read_labels, request_label_fields
+from fedrouter.client.logs.label_table import LABEL_KINDS
+from fedrouter.client.logs.labels import Labels, RowLabels, join_labels, read_labels, request_label_fields
 from fedrouter.client.logs.langfuse import LangfuseIndex, add_token_counts
 from fedrouter.client.logs.migration import find_python_cells
 from fedrouter.client.logs.model_names import ModelResolver
@@ -122,8 +123,8 @@ class ConvertedBatch:
         """Return copies of the selected rows. Its first label alone would hide a row from an erasure by another."""
         label_sets, columns = [], {}
         for kind, labels in self.labels.items():
-            is_member = np.isin(labels.rows, labels.split_first(len(self.problems))[1].rows)
-            if is_member.any():
+            if len(extra_rows := labels.split_first(len(self.problems))[1].rows):
+                is_member = np.isin(labels.rows, extra_rows)
                 pairs = np.column_stack([labels.rows.astype(np.uint64), labels.hashes])[is_member]
                 rows, hashes = np.unique(pairs, axis=0).T
                 # The sum of its hashes identifies a set, in any order.
@@ -151,13 +152,16 @@ class ConvertedBatch:
 
     def _select_possible_labels(self) -> Labels:
         """Return the usable rows' possible labels that are no certain ones, by index among those rows."""
-        is_usable, possible, certain = (
-            self.problems == Problem.NONE,
-            self.possible_labels,
-            join_labels(self.labels.values()),
-        )
-        keys, certain_keys = (labels.hashes + labels.rows.astype(np.uint64) for labels in (possible, certain))
-        indices = np.flatnonzero(is_usable[possible.rows] & ~np.isin(keys, certain_keys))
+        is_usable, possible = self.problems == Problem.NONE, self.possible_labels
+        is_selected, other_labels = is_usable[possible.rows], []
+        for labels in self.labels.values():
+            first_hashes, others = labels.split_first(len(is_usable))
+            is_selected &= first_hashes[possible.rows] != possible.hashes
+            other_labels.append(others)
+        indices, certain = np.flatnonzero(is_selected), join_labels(other_labels)
+        if len(certain.rows):
+            keys, certain_keys = (labels.hashes + labels.rows.astype(np.uint64) for labels in (possible, certain))
+            indices = indices[~np.isin(keys[indices], certain_keys)]
         indices = indices[np.argsort(possible.rows[indices], kind="stable")]
         return Labels((np.cumsum(is_usable) - 1)[possible.rows[indices]], possible.hashes[indices])
 

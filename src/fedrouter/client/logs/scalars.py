@@ -12,16 +12,17 @@ import dateutil.tz
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
-import xxhash
 from numpy.typing import NDArray
 
 from fedrouter.client.log_source import UNKNOWN_TIMESTAMP
 from fedrouter.client.logs.columns import list_values
+from fedrouter.client.string_arrays import hash_texts, join_strings, trim_strings
 from fedrouter.formats.identifiers import HASH_PREFIX, NULL_SPELLINGS, hash_identifier, normalize_label
 
 ScalarT = TypeVar("ScalarT", bound=np.generic)
 
 INVALID_TIMESTAMP = -2
+_NULL_TEXTS = pa.array(NULL_SPELLINGS, pa.string())
 _BOOLEANS = {"true": 1.0, "t": 1.0, "yes": 1.0, "false": 0.0, "f": 0.0, "no": 0.0}
 _NUMBER_PATTERN = re.compile(r"(?:\$|us\$|usd)?\s*([-+]?[\d.,]+(?:e[-+]?\d+)?)\s*(\$|usd|%)?")
 # 1,234 is 1.234 in one locale and 1234 in another. So is 1.234, in a column that has decimal commas.
@@ -67,8 +68,9 @@ def convert_to_text(cells: pa.Array) -> pa.Array:
     """Return trimmed strings, null for every spelling of a missing value."""
     if isinstance(cells, pa.ExtensionArray) or pa.types.is_nested(cells.type):
         cells = pa.array([None if value is None else str(value) for value in list_values(cells)], pa.string())
-    text = pc.utf8_trim_whitespace(cells.cast(pa.string()))
-    return pc.if_else(pc.is_in(text, pa.array(NULL_SPELLINGS, pa.string())), pa.scalar(None, pa.string()), text)
+    text = trim_strings(cells if pa.types.is_string(cells.type) else cells.cast(pa.string()))
+    is_missing = pc.is_in(text, _NULL_TEXTS)
+    return pc.if_else(is_missing, pa.scalar(None, pa.string()), text) if is_missing.true_count else text
 
 
 def encode_categories(
@@ -214,32 +216,19 @@ def _find_zone(name: str | None, offset_seconds: int | None) -> tzinfo:
 
 def hash_identifiers(cells: pa.Array) -> NDArray[np.uint64]:
     """Return a nonzero hash of each cell, or 0 for a missing value. 7.0 counts as 7."""
-    return hash_texts(_convert_identifiers(cells))
-
-
-def hash_texts(text: pa.Array) -> NDArray[np.uint64]:
-    """Return the nonzero XXH3 of each string, or 0 for null."""
-    hashes = np.zeros(len(text), np.uint64)
-    present_values = text.drop_null().cast(pa.binary()).to_numpy(zero_copy_only=False)
-    present_hashes = np.fromiter(map(xxhash.xxh3_64_intdigest, present_values), np.uint64, len(present_values))
-    hashes[text.is_valid().to_numpy(zero_copy_only=False)] = np.maximum(present_hashes, 1)
-    return hashes
+    return hash_texts(convert_identifiers(cells))
 
 
 def hash_query_ids(cells: pa.Array) -> NDArray[np.uint64]:
     """Return `hash_identifier("query_id", cell)` of each cell, or 0 for a missing value."""
-    text = _convert_identifiers(cells)
-    if pc.any(pc.or_(pc.match_substring(text, "."), pc.starts_with(text, HASH_PREFIX))).as_py():
+    text = convert_identifiers(cells)
+    content = join_strings(text)[0]
+    if b"." in content or HASH_PREFIX.encode() in content:
         return np.array([hash_identifier("query_id", value) if value else 0 for value in text.to_pylist()], np.uint64)
     return hash_texts(text)
 
 
-def encode_labels(cells: pa.Array) -> tuple[list[str], NDArray[np.int32]]:
-    """Return the result of `encode_categories` for a column of clients or matters."""
-    return encode_categories(cells, _convert_identifiers)
-
-
-def _convert_identifiers(cells: pa.Array) -> pa.Array:
+def convert_identifiers(cells: pa.Array) -> pa.Array:
     """pandas stores an integer column that has a missing value as floats, and writes 7 as 7.0."""
     if pa.types.is_floating(cells.type):
         cells = pc.if_else(pc.is_nan(cells), None, cells)
@@ -248,11 +237,13 @@ def _convert_identifiers(cells: pa.Array) -> pa.Array:
     if pa.types.is_integer(cells.type):
         return cells.cast(pa.string())
     text = convert_to_text(cells)
-    is_affected = pc.any(pc.or_(pc.ends_with(text, ".0"), pc.ends_with(text, ",0"))).as_py()
+    content = join_strings(text)[0]
+    is_affected = b"." in content or b"," in content
+    is_affected = is_affected and pc.any(pc.or_(pc.ends_with(text, ".0"), pc.ends_with(text, ",0"))).as_py()
     return pc.replace_substring_regex(text, r"^(\d+)[.,]0$", r"\1") if is_affected else text
 
 
 def match_labels(cells: pa.Array, labels: Iterable[object]) -> NDArray[np.bool_]:
     """Return which cells equal one of `labels`, in any spelling."""
-    expected_labels, (texts, indices) = set(map(normalize_label, labels)), encode_labels(cells)
+    expected_labels, (texts, indices) = set(map(normalize_label, labels)), encode_categories(cells, convert_identifiers)
     return np.array([normalize_label(text) in expected_labels for text in texts])[indices]

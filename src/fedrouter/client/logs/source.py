@@ -72,6 +72,7 @@ from fedrouter.formats.files import PathLike
 from fedrouter.formats.identifiers import IdentifierKind
 from fedrouter.formats.key_files import compute_key_id, save_key
 from fedrouter.numerics.arrays import Array
+from fedrouter.numerics.key_index import KeyIndex
 
 logger = logging.getLogger(__name__)
 
@@ -208,8 +209,9 @@ class FileLog:
         counts, space = WordCounts(self.embedder.word_filter), self.embedder.embedding_space
 
         def add_segments(selection: SegmentSelection | None) -> None:
+            seen_keys = KeyIndex()
             for texts, digests, labels in self._read_words(selection):
-                counts.add_labels(labels)
+                counts.add_labels(name for names in labels for name in names.list_new_names(seen_keys))
                 counts.add_texts(texts, digests)
 
         self.fill_totals("word-counts", counts, add_segments, (), space)

@@ -9,20 +9,30 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
-import xxhash
 from numpy.typing import NDArray
 
 from fedrouter.client.logs.columns import RawBatch, decode_json_cell, list_values
-from fedrouter.client.logs.labels import LABEL_KINDS, RowLabels
+from fedrouter.client.logs.label_table import LABEL_KINDS
+from fedrouter.client.logs.labels import RowLabels
 from fedrouter.client.logs.report import Problem
-from fedrouter.client.logs.scalars import hash_texts, map_cells
-from fedrouter.client.string_arrays import convert_strings, join_strings, select_strings
+from fedrouter.client.logs.scalars import convert_type, map_cells
+from fedrouter.client.string_arrays import (
+    check_utf_8,
+    convert_strings,
+    get_string_buffers,
+    hash_texts,
+    join_strings,
+    select_strings,
+    trim_strings,
+)
 from fedrouter.client.vocabulary.word_list import BUCKET_COUNT, LabeledTexts, WordList
 from fedrouter.embedders import Embedder
 from fedrouter.embedders.question import MAX_UNSAMPLED_LENGTH
-from fedrouter.embedders.text_digest import compute_text_digests, fold_ascii_texts
+from fedrouter.embedders.text_digest import compute_joined_digests
 from fedrouter.formats.identifiers import parse_hash
 from fedrouter.numerics.arrays import Array
+from fedrouter.numerics.compilation import define_kernel
+from fedrouter.numerics.key_index import KeyIndex
 
 # It starts with a dictionary or with an object such as `Message(role=`, alone or in a list or tuple.
 _MESSAGES_PATTERN = re.compile(
@@ -30,8 +40,10 @@ _MESSAGES_PATTERN = re.compile(
     r""".*?\brole(?:\1\s*+:\s*+|=)["'](?:system|developer|user|assistant|tool)["']""",
     re.DOTALL,
 )
-# Matches each trimmed cell that may be other than plain text: empty, a null, JSON, or the start of _MESSAGES_PATTERN.
-_STRUCTURED_PATTERN = r"""^($|[\[{"\\]|[^ ]*\()"""
+_OPENING_BYTES, (_SPACE, _PARENTHESIS) = tuple(b'[{"\\'), b" ("
+# LiteLLM's marks for a redacted or truncated text have this word.
+_MARK = "litellm"
+_MARK_BYTES = tuple(_MARK.encode())
 
 
 class RowTexts(Mapping[int, str]):
@@ -66,10 +78,7 @@ class RowTexts(Mapping[int, str]):
 
     def compute_digests(self, recorded_digests: NDArray[np.uint64]) -> NDArray[np.uint64]:
         """Return `compute_text_digest` of each text. That of an excerpt is the recorded one of the whole text."""
-        contents, recorded_digests = fold_ascii_texts(*join_strings(self.strings)), recorded_digests[self.rows]
-        digests = np.maximum(np.fromiter(map(xxhash.xxh3_64_intdigest, contents), np.uint64, len(contents)), 1)
-        is_other = (digests == xxhash.xxh3_64_intdigest(b"")) | ~np.asarray(pc.string_is_ascii(self.strings))
-        digests[is_other] = np.array(compute_text_digests(self.strings.filter(is_other).to_pylist()), np.uint64)
+        digests, recorded_digests = compute_joined_digests(*join_strings(self.strings)), recorded_digests[self.rows]
         return np.where(recorded_digests, recorded_digests, digests)
 
 
@@ -79,14 +88,15 @@ def extract_texts(
 ) -> RowTexts:  # fmt: skip
     """Return the text to embed for each of `rows` that has one or an excerpt, and replace their `problems`."""
     problems[rows], cells = Problem.NONE, select_strings(cells, rows)
-    strings = pa.repeat("", len(rows))
-    if pa.types.is_string(cells.type) or pa.types.is_large_string(cells.type):
-        cells.validate(full=True)
-        strings = pc.utf8_trim_whitespace(cells.cast(pa.string()).fill_null(""))
-    needs_decoding = pc.match_substring_regex(strings, _STRUCTURED_PATTERN)
-    if b"litellm" in join_strings(strings)[0]:
-        needs_decoding = pc.or_(needs_decoding, pc.match_substring(strings, "litellm"))
-    decoded_rows = rows[np.asarray(needs_decoding)]
+    is_string = pa.types.is_string(cells.type) or pa.types.is_large_string(cells.type)
+    strings = convert_type(cells, pa.string()) if is_string else pa.repeat("", len(rows))
+    check_utf_8(strings := strings.fill_null("") if strings.null_count else strings)
+    strings, is_structured = trim_strings(strings), np.empty(len(rows), np.bool_)
+    if _load_classification_kernel()(*get_string_buffers(strings), is_structured):
+        is_structured |= np.asarray(pc.match_substring(strings, _MARK))
+    if not is_structured.any():
+        return RowTexts(rows, strings, rows[:0])
+    needs_decoding, decoded_rows = pa.array(is_structured), rows[is_structured]
     texts = [_decode_text(cell, extract_text) for cell in list_values(cells.filter(needs_decoding))]
     if excerpts is not None:
         pairs = zip(texts, list_values(excerpts.take(decoded_rows)), strict=True)
@@ -95,6 +105,24 @@ def extract_texts(
     strings = convert_strings(strings, needs_decoding, lambda _: list(map(str, texts)))
     indices = np.flatnonzero(problems[rows] == Problem.NONE)
     return RowTexts(rows[indices], select_strings(strings, indices), decoded_rows)
+
+
+@define_kernel((np.int32, 1), (np.uint8, 1), (np.bool_, 1), nogil=True)
+def _load_classification_kernel(offsets: Array, data: Array, is_structured: Array) -> bool:
+    """Flag each trimmed cell that may be empty, a null, JSON or a match of _MESSAGES_PATTERN. Search all for _MARK."""
+    for row in range(len(is_structured)):
+        index, end = offsets[row] + 0, offsets[row + 1]
+        is_structured[row] = index == end or data[index] in _OPENING_BYTES
+        while index < end and data[index] != _SPACE and data[index] != _PARENTHESIS:
+            index += 1
+        is_structured[row] |= index < end and data[index] == _PARENTHESIS
+    has_mark = False
+    for index in range(offsets[0], offsets[-1] - len(_MARK_BYTES) + 1):
+        is_mark = True
+        for offset in range(len(_MARK_BYTES)):
+            is_mark &= data[np.uint64(index + offset)] == _MARK_BYTES[offset]
+        has_mark |= is_mark
+    return has_mark
 
 
 def _decode_text(cell: object, extract_text: Callable[[object], str]) -> str | Problem:
@@ -126,17 +154,18 @@ def label_texts(texts: RowTexts, labels: RowLabels, embedder: Embedder, row_coun
     clients, matters = (labels.by_kind[kind].split_first(row_count)[0][texts.rows] for kind in LABEL_KINDS)
     strings, max_size = texts.strings, -1
     if embedder.is_inline:  # Its sample of a short text is that text, trimmed.
-        strings, max_size = pc.utf8_trim_whitespace(strings), MAX_UNSAMPLED_LENGTH
+        strings, max_size = trim_strings(strings), MAX_UNSAMPLED_LENGTH
     is_long = pc.greater(pc.binary_length(strings), max_size)
     return LabeledTexts(convert_strings(strings, is_long, embedder.sample_texts), clients, matters)
 
 
 def embed_labeled_texts(embedder: Embedder, word_list: WordList, batch: LabeledTexts, hashes: Array) -> Array:
     """Return the vectors of what `word_list` leaves of the texts. Texts with equal `hashes` are embedded once."""
-    keys = hashes.view(np.int64) + np.array([1, BUCKET_COUNT + 1]) @ batch.find_buckets()
-    _, first_rows, indices = np.unique(keys, return_index=True, return_inverse=True)
-    vectors = embedder.embed_filtered_texts(word_list.filter_into_bytes(batch.select_rows(rows := np.sort(first_rows))))
-    return vectors if len(rows) == len(keys) else vectors[rows.searchsorted(first_rows)[indices]]
+    clients, matters = batch.find_buckets()
+    keys = hashes.view(np.int64) + clients + (BUCKET_COUNT + 1) * matters
+    indices, rows = KeyIndex().add_keys(keys.view(np.uint64))
+    vectors = embedder.embed_filtered_texts(word_list.filter_into_bytes(batch.select_rows(rows)))
+    return vectors if len(rows) == len(keys) else vectors[indices]
 
 
 def _decode_python_text(cell: str) -> object:

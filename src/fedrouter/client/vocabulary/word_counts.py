@@ -20,6 +20,7 @@ from fedrouter.embedders.words import NAME_BIT_COUNT
 from fedrouter.formats.identifiers import IdentifierKind, hash_identifier
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.compilation import define_kernel
+from fedrouter.numerics.key_index import KeyIndex
 
 _LABEL_KINDS: tuple[IdentifierKind, ...] = ("client", "matter")
 # A word is concentrated if this many clients or matters hold most of its uses...
@@ -58,15 +59,15 @@ class WordCounts:
         self._sparse_text_count = np.zeros(1, np.int64)
         # By client and by matter, a bit for each bucket in which a word may be a party.
         self._party_buckets, self._is_forced = np.zeros((2, word_count), np.uint64), np.zeros(word_count, np.bool_)
-        self._seen_labels, self._added_text_count = set[str](), 0
+        self._added_text_count = 0
         self._seen_text_bits = np.zeros(_SEEN_TEXT_BIT_COUNT // 8, np.uint8)
 
     def add_labels(self, labels: Iterable[str]) -> None:
         """Record that the words of each client or matter are parties in its own texts."""
-        self._seen_labels |= (labels := set(labels) - self._seen_labels)
-        for label, words in self._find_words(labels):
-            for buckets, kind in zip(self._party_buckets, _LABEL_KINDS, strict=True) if words else ():
-                buckets[words] |= np.uint64(1 << hash_identifier(kind, label) % BUCKET_COUNT)
+        entries = [(label, word) for label, words in self._find_words(labels) for word in words]
+        for buckets, kind in zip(self._party_buckets, _LABEL_KINDS, strict=True) if entries else ():
+            bits = [1 << hash_identifier(kind, label) % BUCKET_COUNT for label, _ in entries]
+            np.bitwise_or.at(buckets, [word for _, word in entries], np.array(bits, np.uint64))
 
     def add_parties(self, names: Iterable[str], is_forced: bool = False) -> None:
         """These may be parties in any text. With `is_forced`, even terms and words in wide use are removed."""
@@ -81,12 +82,13 @@ class WordCounts:
 
     def add_texts(self, batch: LabeledTexts, digests: Array) -> None:
         """A text with the digest of an earlier one is skipped."""
-        lexicon, (bits, rows) = self._lexicon, np.unique(digests % _SEEN_TEXT_BIT_COUNT, return_index=True)
+        lexicon, bits = self._lexicon, digests % _SEEN_TEXT_BIT_COUNT
         self._added_text_count += len(digests)
-        masks = (1 << (bits & 7)).astype(np.uint8)
-        rows = rows[self._seen_text_bits[bits >> 3] & masks == 0]
-        np.bitwise_or.at(self._seen_text_bits, bits >> 3, masks)
-        content, sizes = (batch := batch.select_rows(np.sort(rows))).encode_texts(self._word_filter)
+        rows = KeyIndex().add_keys(bits)[1]
+        offsets, masks = (bits[rows] >> 3).astype(np.intp), (1 << (bits[rows] & 7)).astype(np.uint8)
+        rows = rows[self._seen_text_bits.take(offsets) & masks == 0]
+        np.bitwise_or.at(self._seen_text_bits, offsets, masks)
+        content, sizes = (batch := batch.select_rows(rows)).encode_texts(self._word_filter)
         starts, forms, opens_sentence, notes = lexicon.find_original_forms(content, sizes)
         self._sparse_text_count += _load_counting_kernel()(
             starts, forms, opens_sentence, notes, batch.find_buckets(notes[:, 1]), lexicon.allowed_count,

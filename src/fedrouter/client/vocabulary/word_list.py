@@ -22,7 +22,7 @@ from fedrouter.numerics.hashing import HASH_MULTIPLIER
 
 # Labels are hashed into buckets. Labels that share one make a word seem more concentrated, which is the safe side.
 # A further bucket is for the texts without a label.
-BUCKET_COUNT = 64
+BUCKET_COUNT = 1 << 6
 _MAX_SPARSE_SHARE = 0.2
 
 
@@ -53,7 +53,9 @@ class LabeledTexts(NamedTuple):
 
     def encode_texts(self, word_filter: WordFilter) -> tuple[bytes, Array]:
         """Return `word_filter.encode_texts`, which changes only a text in a script without spaces."""
-        may_change = pc.and_(pc.invert(pc.string_is_ascii(self.texts)), bool(word_filter.unspaced_words))
+        if not word_filter.unspaced_words:
+            return join_strings(self.texts)
+        may_change = pc.invert(pc.string_is_ascii(self.texts))
         return join_strings(
             convert_strings(self.texts, may_change, lambda texts: [*map(word_filter.prepare_text, texts)])
         )
@@ -64,7 +66,7 @@ class LabeledTexts(NamedTuple):
         matters = np.where(self.matter_hashes, self.matter_hashes, clients)
         names = [] if name_hashes is None else [np.where(matters, matters, name_hashes.astype(np.uint64))]
         labels = np.stack([clients, matters, *names])
-        return np.where(labels != 0, labels % BUCKET_COUNT, BUCKET_COUNT).astype(np.intp)
+        return np.where(labels != 0, labels & BUCKET_COUNT - 1, BUCKET_COUNT).astype(np.intp)
 
 
 class Lexicon:
