@@ -94,8 +94,7 @@ def invert_quality_link(quality: NDArray[np.float64]) -> NDArray[np.float64]:
 
 
 def compute_inverse_norms(queries: NDArray[np.int8]) -> Floats:
-    values = queries.astype(get_exact_product_dtype(queries.shape[1]))
-    return np.asarray(1 / np.sqrt(np.einsum("ij,ij->i", values, values), dtype=np.float64))
+    return np.asarray(1 / np.sqrt(np.einsum("ij,ij->i", queries, queries, dtype=np.int32), dtype=np.float64))
 
 
 def multiply_queries(queries: NDArray[np.int8], vectors: NDArray[np.int8]) -> Array:

@@ -65,7 +65,8 @@ def _add_linear_term(
     if not slopes.any():
         return arrays, gradients
     for rows, center, model_slopes in zip(model_rows, centers, slopes[:-1] + slopes[-1], strict=True):
-        products = queries[rows] @ round_rows(model_slopes)
+        rounded_slopes = round_rows(model_slopes)
+        products = np.concatenate([queries[rows[chunk]] @ rounded_slopes for chunk in _list_chunks(len(rows))])
         gradients[rows] -= precisions[rows] * (products * inverse_norms[rows] - sum_pairwise(model_slopes * center))
     # A preference is the mean over its model's rows, so each slope is centered on those.
     loadings = np.vstack([np.eye(len(posterior.means))[selected], np.ones(len(posterior.means))])
@@ -75,18 +76,25 @@ def _add_linear_term(
     return _append_features(replace(arrays, quality_scores=scores), slopes, loadings, center), gradients
 
 
+def _list_chunks(row_count: int) -> list[slice]:
+    """The temporary arrays of a chunk stay in the CPU's cache, and cause no page faults."""
+    return [slice(start, start + _EXACT_ROW_COUNT) for start in range(0, row_count, _EXACT_ROW_COUNT)]
+
+
 def _sum_moments(
     queries: NDArray[np.int8], inverse_norms: Floats, gradients: Floats, precisions: Floats
 ) -> tuple[Floats, Floats, Floats]:
     """Return the mean of the unit queries, and around it the gradient [D] and the information [D, D] of a slope."""
     weights, total = np.sqrt(precisions) * inverse_norms, sum_pairwise(precisions)
     unit, factors = weights.max(), np.array([precisions, gradients]) / np.sqrt(precisions)
-    rows, factor_unit = np.rint(queries * (weights / unit).astype(np.float32)[:, None]), np.abs(factors).max() / 2**20
+    scales, factor_unit = (weights / unit).astype(np.float32)[:, None], np.abs(factors).max() / 2**20
+    gram, products = np.zeros((queries.shape[1],) * 2), np.zeros((len(factors), queries.shape[1]))
     # These integers have exact sums of products, in any order.
-    gram = sum(
-        (chunk.T @ chunk).astype(np.float64) for chunk in np.array_split(rows, len(rows) // _EXACT_ROW_COUNT + 1)
-    )
-    sums, score = np.rint(factors / factor_unit) @ rows * (unit * factor_unit)
+    for chunk in _list_chunks(len(queries)):
+        rows = np.rint(queries[chunk] * scales[chunk])
+        gram += rows.T @ rows
+        products += np.rint(factors[:, chunk] / factor_unit) @ rows
+    sums, score = products * (unit * factor_unit)
     center = sums / total
     return center, score - sum_pairwise(gradients) * center, gram * (unit * unit) - np.outer(sums, center)
 
