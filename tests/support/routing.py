@@ -80,6 +80,7 @@ class TablePublisher:
         self.private_key = generate_private_key()
         self.tables = {}
         self.file_paths = {}
+        self.status = None
         self.polls = []
         self.is_available, self.refusal = True, (503, b"")
         self.clock_offset_seconds = self.delay_seconds = 0
@@ -94,6 +95,9 @@ class TablePublisher:
                 self.send_reply(*publisher._answer_poll(poll))
 
             def do_GET(self):
+                if self.path == "/v1/federation" and publisher.status:
+                    self.send_reply(200, msgspec.json.encode(publisher.status))
+                    return
                 path = publisher.file_paths.get(self.path.removeprefix("/v1/files/"))
                 self.send_reply(*((200, path.read_bytes()) if path else (404, b"")))
 

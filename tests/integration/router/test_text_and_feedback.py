@@ -12,12 +12,13 @@ import pytest
 
 import fedrouter
 from fedrouter.cli.client_delivery import ErasureSender
-from fedrouter.embedders import estimate_token_count
+from fedrouter.embedders import estimate_token_count, fetch_embedder_files
 from fedrouter.embedders.excerpts import create_excerpts
 from fedrouter.embedders.text_digest import compute_text_digest
 from fedrouter.errors import ConflictError, InvalidInputError, RetryLaterError
 from fedrouter.formats.erasure_log import ErasureLog, create_erasure_entry
 from fedrouter.formats.identifiers import get_short_decision_id
+from fedrouter.formats.messages import FederationStatus
 from fedrouter.router.audit.reader import find_record
 from tests.support.cluster import run_command, wait_until
 from tests.support.embedder import get_test_spec, load_test_embedder
@@ -38,6 +39,20 @@ def remove_id(decision):
 def replay_log(publisher, node):
     options = "--credentials", publisher.credentials_path, "--data-directory", node.data_directory, "--json"
     return json.loads(run_command("audit", "replay", *options).stdout)
+
+
+@pytest.mark.parametrize("announced_seed", [0, 1])
+def test_new_node_loads_the_announced_embedder_and_uses_that_of_its_table(publisher, start_node, announced_seed):
+    spec = get_test_spec(seed=announced_seed)
+    publisher.file_paths |= fetch_embedder_files(spec)
+    publisher.status = FederationStatus(embedding_space=spec.embedding_space, models=(), embedder=spec)
+    node = start_node()
+    wait_until(lambda: "embedder loaded before the first table" in node.log_path.read_text())
+    assert node.get_version() is None
+    table, embedder = publisher.publish_table(5, embedder=get_test_spec()), load_test_embedder()
+    with fedrouter.RouterClient(node.wait_for_version(5).url, TOKEN) as client:
+        for text in TEXTS[:20]:
+            assert remove_id(client.route_text(text)) == route_locally(table, embedder, text)
 
 
 def test_every_caller_routes_text_like_the_table(publisher, start_node, tmp_path):

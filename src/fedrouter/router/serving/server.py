@@ -21,6 +21,7 @@ from fedrouter.router.engine import DecisionEngine
 from fedrouter.router.feedback.keys import derive_secret_key
 from fedrouter.router.feedback.recorder import FeedbackLog
 from fedrouter.router.serving.api import RouterApi
+from fedrouter.router.serving.embedder_preload import EmbedderPreloader
 from fedrouter.router.serving.metrics import render_metrics
 from fedrouter.router.serving.openapi import create_openapi_document
 from fedrouter.router.serving.optional_imports import skip_import
@@ -68,9 +69,11 @@ class RouterServer:
         self._state = SharedState(settings)
         self._loader = TableLoader(settings)
         self._counters = create_counters(worker_count)
+        self._preloader = EmbedderPreloader(self._loader.embedders)
         self._follower = TableFollower(
-            settings, self._state, self._loader.prepare_table, self._loader.refresh_blend, TableHold(self._counters)
-        )
+            settings, self._state, self._loader.prepare_table, self._loader.refresh_blend, TableHold(self._counters),
+            self._preloader.announce_embedder,
+        )  # fmt: skip
         with skip_import("scipy.linalg.cython_blas"):  # Numba looks for it for 0.2 s, and no kernel here uses it.
             warm_up_kernels(SERVER_KERNELS)
         # The supervisor keeps the socket open, so connections wait while a killed worker is replaced.
@@ -105,7 +108,7 @@ class RouterServer:
 
         async def serve() -> None:
             heartbeat.start_in_event_loop()
-            _load_first_table(engine)
+            _load_first_table(engine, self._preloader)
             probes = ProbeEndpoints(
                 engine.get_table, self._get_readiness,
                 functools.partial(render_metrics, self._counters, self._state), create_openapi_document(),
@@ -132,10 +135,11 @@ class RouterServer:
             listener.close()
 
 
-def _load_first_table(engine: DecisionEngine) -> None:
+def _load_first_table(engine: DecisionEngine, preloader: EmbedderPreloader) -> None:
     """Otherwise a worker's first request would wait for the embedder to load, while other workers take its share of
     the connections."""
     try:
         engine.get_table()
     except RetryLaterError:
-        asyncio.get_running_loop().call_later(_FIRST_TABLE_POLL_SECONDS, _load_first_table, engine)
+        preloader.load_announced_embedder()
+        asyncio.get_running_loop().call_later(_FIRST_TABLE_POLL_SECONDS, _load_first_table, engine, preloader)

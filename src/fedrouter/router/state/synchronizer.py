@@ -11,6 +11,7 @@ import httpx
 
 from fedrouter.errors import FedRouterError, InvalidTableError, RetryLaterError
 from fedrouter.formats.changes import ChangeLog
+from fedrouter.formats.embedder import EmbedderSpec
 from fedrouter.formats.federation import EmbeddingSpace, get_time_ms
 from fedrouter.formats.messages import Blocks, FederationStatus, NodeState, PollReply, TablePoll
 from fedrouter.formats.poll_header import encode_poll_header
@@ -64,8 +65,9 @@ class Synchronizer:
         lock_changes: Callable[[], AbstractContextManager[None]],
         firm: StoreFollower | None = None,
         hold: TableHold | None = None,
+        announce_embedder: Callable[[EmbedderSpec | None], None] = lambda spec: None,
     ) -> None:
-        self._firm, self._hold = firm, hold
+        self._firm, self._hold, self._announce_embedder = firm, hold, announce_embedder
         self._settings = settings
         self._state = state
         self._prepare_table = prepare_table
@@ -180,10 +182,11 @@ class Synchronizer:
             self.block_list.update_copies((reply.blocks if isinstance(reply, PollReply) else None) or blocks)
 
     def _prefetch_embedder(self) -> None:
-        """Otherwise all nodes download it at the first publication. That table's signed header decides which loads."""
+        """Otherwise all nodes download it at the first publication. That table's signed header names the one in use."""
         with suppress(FedRouterError, OSError):
             status = self.connection.fetch_json("GET", "/v1/federation", FederationStatus)
             EmbedderStore(self._settings).fetch_files(status.embedder)
+            self._announce_embedder(status.embedder)
             self._has_embedder_files = True
 
     def _update_coordinator_time(self, response: httpx.Response | None) -> None:

@@ -12,6 +12,7 @@ from io import FileIO
 from pathlib import Path
 
 from fedrouter.errors import AuthenticationError, AuthorizationError, FedRouterError, SignatureError
+from fedrouter.formats.embedder import EmbedderSpec
 from fedrouter.formats.federation import get_time_ms
 from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.router.erasure.follower import ErasureFollower
@@ -59,16 +60,20 @@ class TableFollower:
         prepare_table: Callable[[RoutingTable], None],
         maintain_table: Callable[[int], None] = lambda version: None,
         hold: TableHold | None = None,
+        announce_embedder: Callable[[EmbedderSpec | None], None] = lambda spec: None,
     ) -> None:
         """`prepare_table` is called with each stored table before it becomes active, and may refuse it.
 
         `maintain_table` is called with the active version several times a second, never during `prepare_table`.
+        `announce_embedder` is called once a node without a table has fetched the federation's embedder.
         """
         self._maintain_table = maintain_table
         self._settings = settings
         self._state = state
         self._firm = StoreFollower(settings, state) if settings.store.is_shared else None
-        self._synchronizer = Synchronizer(settings, state, prepare_table, self._lock_changes, self._firm, hold)
+        self._synchronizer = Synchronizer(
+            settings, state, prepare_table, self._lock_changes, self._firm, hold, announce_embedder
+        )
         self._erasures = ErasureFollower(settings)
         self._lock_files: dict[Path, FileIO] = {}
         self._heartbeat = self._silent_interval_count = 0
