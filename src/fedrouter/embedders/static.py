@@ -38,7 +38,8 @@ _CONTEXT_NORM = 300
 _LENGTH_WEIGHT, _TYPICAL_TOKEN_COUNT = 0.4, 100
 _QUESTION, _CONTEXT, _FINGERPRINT = range(3)
 _FIXED_POINT_SCALE = 2**20
-_ROWS_PER_STEP = 8
+# The sum of this many steps of int8 rows fits an int16.
+_ROWS_PER_STEP, _MAX_STEP_COUNT = 8, 32
 
 
 class StaticEmbedder(Embedder):
@@ -83,8 +84,8 @@ class StaticEmbedder(Embedder):
     def _pool_tokens(self, content: bytes, ranges: Array, fingerprints: Array, vectors: Array) -> None:
         token_ids, starts = self._tokenizer.tokenize_ranges(content, ranges, MAX_QUESTION_SIZE)
         sums, ids = np.empty((3, vectors.shape[1]), np.int32), np.empty(_ROWS_PER_STEP, np.uint32)
-        kernel = _load_pooling_kernel()
-        kernel(token_ids, starts, self._token_vectors, self._empty_norm, fingerprints, sums, ids, vectors)
+        kernel, short_sums = _load_pooling_kernel(), np.zeros(vectors.shape[1], np.int16)
+        kernel(token_ids, starts, self._token_vectors, self._empty_norm, fingerprints, sums, short_sums, ids, vectors)
 
     def compute_reference_vector(self, text: str) -> NDArray[np.float32]:
         """Return the vector of `embed_into` from the library's tokens and NumPy."""
@@ -167,16 +168,17 @@ def _combine_sums(sums: Array, token_count: int, empty_norm: int, vectors: Array
     int,
     (np.int16, 2),
     (np.int32, 2),
+    (np.int16, 1),
     (np.uint32, 1),
     (np.float32, 2),
     nogil=True,
 )
 def _load_pooling_kernel(
     token_ids: Array, starts: Array, token_vectors: Array, empty_norm: int, fingerprints: Array, sums: Array,
-    ids: Array, vectors: Array,
+    short_sums: Array, ids: Array, vectors: Array,
 ) -> None:  # fmt: skip
     """Fill a row of `vectors` from each pair of ranges of `token_ids`: a question and its context."""
-    dimension = token_vectors.shape[1]
+    dimension, step_count = token_vectors.shape[1], 0
     for row in range(len(fingerprints)):
         for column in range(dimension):
             sums[_QUESTION, column] = sums[_CONTEXT, column] = 0
@@ -186,14 +188,20 @@ def _load_pooling_kernel(
             for start in range(starts[2 * row + part], end, _ROWS_PER_STEP):
                 for offset in range(_ROWS_PER_STEP):
                     ids[offset] = token_ids[start + offset] if start + offset < end else len(token_vectors) - 1
-                # Adding eight rows in int16 overlaps their cache misses and spares most accesses to `sums`.
+                # Adding eight rows overlaps their cache misses and spares most accesses to `short_sums`.
                 a, b, c, d, e, f, g, h = ids[0], ids[1], ids[2], ids[3], ids[4], ids[5], ids[6], ids[7]
                 for column in range(dimension):
-                    sums[part, column] += np.int16(
-                        token_vectors[a, column] + token_vectors[b, column] + token_vectors[c, column]
+                    short_sums[column] += np.int16(
+                        np.int16(token_vectors[a, column]) + token_vectors[b, column] + token_vectors[c, column]
                         + token_vectors[d, column] + token_vectors[e, column] + token_vectors[f, column]
                         + token_vectors[g, column] + token_vectors[h, column]
                     )  # fmt: skip
+                step_count += 1
+                if step_count == _MAX_STEP_COUNT or start + _ROWS_PER_STEP >= end:
+                    for column in range(dimension):
+                        sums[part, column] += short_sums[column]
+                        short_sums[column] = 0
+                    step_count = 0
         _combine_sums(sums, starts[2 * row + 1] - starts[2 * row], empty_norm, vectors, row)
 
 

@@ -10,11 +10,18 @@ import xxhash
 from numpy import uint64
 from numpy.typing import NDArray
 
-from fedrouter.embedders.word_hashes import VECTOR_SIZE, copy_padded_text, is_alphanumeric, pad_text
+from fedrouter.embedders.word_hashes import (
+    PADDING_SIZE,
+    VECTOR_SIZE,
+    copy_padded_text,
+    is_alphanumeric,
+    is_ascii,
+    pad_text,
+)
 from fedrouter.embedders.words import join_texts, read_code_point
 from fedrouter.formats.erasure_log import ErasedSet
 from fedrouter.numerics.arrays import Array
-from fedrouter.numerics.byte_access import read_integer, write_integer
+from fedrouter.numerics.byte_access import HIGH_BITS, LOW_BITS, read_integer, write_integer
 from fedrouter.numerics.compilation import compile_inline, define_kernel, is_compiling
 from fedrouter.numerics.hashing import extend_keys
 from fedrouter.numerics.xxh3 import hash_range
@@ -26,7 +33,6 @@ _SPACE = ord(" ")
 _MIN_KERNEL_LENGTH = 500
 # The kernel folds a character only into at most this many times its size.
 _MAX_GROWTH = 3
-_LOW_BITS, _HIGH_BITS = uint64(0x0101010101010101), uint64(0x8080808080808080)
 
 
 @functools.lru_cache(1 << 16)
@@ -64,7 +70,7 @@ def compute_text_digests(texts: Sequence[str]) -> list[int]:
 def compute_joined_digests(content: bytes, sizes: Array) -> NDArray[np.uint64]:
     """Return `compute_text_digest` of each of the joined UTF-8 texts."""
     digests, characters = np.empty(len(sizes), np.uint64), _get_folded_characters()
-    scratch = np.empty((3, _MAX_GROWTH * int(sizes.max(initial=0)) + 2 * VECTOR_SIZE), np.uint8)
+    scratch = np.empty((3, _MAX_GROWTH * int(sizes.max(initial=0)) + PADDING_SIZE), np.uint8)
     row = start = 0
     while True:
         row, start = load_digest_kernel()(content, sizes, row, start, characters, scratch, digests)
@@ -125,12 +131,12 @@ def _fold_characters(source: Array, size: int, characters: Array, output: Array)
     while index < size:
         value = read_integer(source, index)
         write_integer(output, position, value)
-        other_bits = value & _HIGH_BITS
+        other_bits = value & HIGH_BITS
         if not other_bits:
             index, position = index + 8, position + 8
             continue
         # The count of the bytes before the first one outside ASCII.
-        count = np.int64(((other_bits ^ other_bits - uint64(1)) >> uint64(8) & _LOW_BITS) * _LOW_BITS >> uint64(56))
+        count = np.int64(((other_bits ^ other_bits - uint64(1)) >> uint64(8) & LOW_BITS) * LOW_BITS >> uint64(56))
         code_point, index = read_code_point(source, index + int(count), size)
         entry = characters[uint64(min(code_point, len(characters) - 1))]
         if not entry:
@@ -152,10 +158,10 @@ def _join_words(text: Array, size: int, output: Array) -> int:
     for offset in range(0, size, 8):
         value = read_integer(text, offset)
         # No byte of a word is below 0x20.
-        word_bits = (value | value << uint64(1) | value << uint64(2)) & _HIGH_BITS
-        value |= (word_bits ^ _HIGH_BITS) >> uint64(2)
-        dropped_bits = (word_bits | word_bits << uint64(8) | previous_bits) ^ _HIGH_BITS
-        previous_bits, count = word_bits >> uint64(56), (dropped_bits >> uint64(7)) * _LOW_BITS >> uint64(56)
+        word_bits = (value | value << uint64(1) | value << uint64(2)) & HIGH_BITS
+        value |= (word_bits ^ HIGH_BITS) >> uint64(2)
+        dropped_bits = (word_bits | word_bits << uint64(8) | previous_bits) ^ HIGH_BITS
+        previous_bits, count = word_bits >> uint64(56), (dropped_bits >> uint64(7)) * LOW_BITS >> uint64(56)
         while True:  # Dropping at most one byte causes no branch.
             kept_bits = ((dropped_bits & uint64(0) - dropped_bits) >> uint64(7)) - uint64(1)
             value = value & kept_bits | value >> uint64(8) & ~kept_bits
@@ -174,7 +180,8 @@ def load_digest_kernel(
     """Return the row and the offset of the first text that has no word or a character outside `characters`, or n."""
     for row in range(first_row, len(sizes)):
         size, text = sizes[row], scratch[0]
-        if copy_padded_text(text, content, start, start + size):
+        copy_padded_text(text, content, start, start + size)
+        if not is_ascii(text, size):
             size, text = _fold_characters(scratch[0], size, characters, scratch[1]), scratch[1]
             pad_text(text, size)
         size = _join_words(text, size, scratch[2])

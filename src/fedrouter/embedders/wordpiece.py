@@ -15,10 +15,13 @@ from tokenizers import Tokenizer, models, normalizers, pre_tokenizers
 from fedrouter.embedders.word_hashes import (
     BLOCK_SIZE,
     PADDING_SIZE,
+    VECTOR_SIZE,
+    copy_padded_text,
+    hash_short_word,
     hash_short_words,
-    hash_word,
     is_alphanumeric,
     list_word_starts,
+    pad_text,
 )
 from fedrouter.embedders.words import read_code_point
 from fedrouter.numerics.arrays import Array
@@ -37,7 +40,7 @@ _ID_BITS, _SLOT_BITS = 18, 17
 _WORD_SEED, _SUFFIX_SEED = 0, 1 << 32
 _MAX_WORD_LENGTH, _LENGTH_SLOT_COUNT = 100, 1 << 16
 # The rows of the kernel's scratch array.
-_CODE_POINTS, _WORD_HASHES, _WORD_ENDS, _SPAN_STARTS, _SPAN_IDS = range(5)
+_CODE_POINTS, _WORD_HASHES, _WORD_ENDS, _SPAN_IDS = range(4)
 _SPAN_SLOT_BITS = 16
 _SPAN_PATTERN = re.compile(f"[0-9A-Za-z]{{1,{BLOCK_SIZE}}}|[!-~]")
 
@@ -84,7 +87,8 @@ class StaticTokenizer:
         Return all token IDs, and the index [n + 1] at which those of each range start.
         """
         token_ids, starts = np.empty(len(content), np.uint32), np.zeros(len(ranges) + 1, np.int64)
-        scratch = np.empty((3, max_size + PADDING_SIZE), np.uint8), np.empty((5, max_size + 1), np.uint64)
+        size = max_size + PADDING_SIZE
+        scratch = np.empty((3, size), np.uint8), np.empty(size, np.uint32), np.empty((4, max_size + 1), np.uint64)
         kernel, index = load_token_kernel(), 0
         while (index := kernel(content, ranges, index, *self._tables, *scratch, token_ids, starts)) < len(ranges):
             text = content[ranges[index, 0] : ranges[index, 1]].decode()
@@ -205,18 +209,23 @@ def _split_words(content: bytes, index: int, end: int, characters: Array, scratc
 def _split_spans(content: bytes, start: int, end: int, case_bit: int, text_rows: Array, starts: Array) -> int:
     """Fill `text_rows[0]` with the masked text, and `starts`. Return the span count."""
     masked, is_joining, is_start, size = text_rows[0], text_rows[1], text_rows[2], end - start
-    for index in range(size):
-        byte = np.uint8(content[uint64(start + index)])
-        is_space = (byte == 0x20) | (byte == 0x0A) | (byte == 0x0D) | (byte == 0x09)
-        folded = np.uint8(byte | np.uint8(case_bit)) if np.uint8(byte - np.uint8(0x41)) < 26 else byte
-        masked[index] = np.uint8(0) if is_space else max(folded, np.uint8(1))
-        # Control characters and all beyond ASCII join their neighbors, in a span that the table lacks.
-        is_joining[index] = (is_alphanumeric(byte) | (byte < 0x20) | (byte >= 0x7F)) ^ (is_space & (byte != 0x20))
-    is_start[0] = masked[0] != 0
-    for index in range(size - 1):
-        following = uint64(index + 1)
-        is_start[following] = (masked[following] != 0) & ((is_joining[index] & is_joining[following]) == 0)
-    return list_word_starts(masked, size, is_start, starts)
+    copy_padded_text(masked, content, start, end)
+    is_joining[0] = False  # Each flag is at the index after that of its byte.
+    for offset in range(0, size, VECTOR_SIZE):
+        for index in range(VECTOR_SIZE):
+            byte = masked[uint64(offset + index)]
+            is_space = (byte == 0x20) | (byte == 0x0A) | (byte == 0x0D) | (byte == 0x09)
+            folded = np.uint8(byte | np.uint8(case_bit)) if np.uint8(byte - np.uint8(0x41)) < 26 else byte
+            masked[uint64(offset + index)] = np.uint8(0) if is_space else max(folded, np.uint8(1))
+            # Control characters and all beyond ASCII join their neighbors, in a span that the table lacks.
+            is_word_byte = is_alphanumeric(byte) | (byte < 0x20) | (byte >= 0x7F)
+            is_joining[uint64(offset + index + 1)] = is_word_byte ^ (is_space & (byte != 0x20))
+    pad_text(masked, size)
+    for offset in range(0, size, VECTOR_SIZE):
+        for index in range(VECTOR_SIZE):
+            is_joined = is_joining[uint64(offset + index)] & is_joining[uint64(offset + index + 1)]
+            is_start[uint64(offset + index)] = (masked[uint64(offset + index)] != 0) & (is_joined == 0)
+    return list_word_starts(size, is_start, starts)
 
 
 @compile_inline
@@ -253,23 +262,23 @@ def _append_tokens(
 
 @define_kernel(
     bytes, (np.int64, 2), int, (np.uint64, 1), (np.uint64, 1), (np.uint8, 1), (np.uint64, 1), int, int, (np.uint8, 2),
-    (np.uint64, 2), (np.uint32, 1), (np.int64, 1), nogil=True,
+    (np.uint32, 1), (np.uint64, 2), (np.uint32, 1), (np.int64, 1), nogil=True,
 )  # fmt: skip
 def load_token_kernel(
     content: bytes, ranges: Array, first_range: int, characters: Array, tokens: Array, max_lengths: Array, spans: Array,
-    vocabulary_size: int, case_bit: int, text_rows: Array, scratch: Array, token_ids: Array, starts: Array,
+    vocabulary_size: int, case_bit: int, text_rows: Array, span_starts: Array, scratch: Array, token_ids: Array,
+    starts: Array,
 ) -> int:  # fmt: skip
     """Return the index of the first range that is too long or has an unseen or unsupported character, or else n."""
-    masked, span_starts, span_ids = text_rows[0], scratch[_SPAN_STARTS], scratch[_SPAN_IDS]
+    masked, span_ids = text_rows[0], scratch[_SPAN_IDS]
     for index in range(first_range, len(ranges)):
         start, end, count = ranges[index, 0], ranges[index, 1], starts[index]
         if end - start >= scratch.shape[1]:
             return index
         span_count = _split_spans(content, start, end, case_bit, text_rows, span_starts)
-        for span in range(span_count):
-            span_ids[span] = hash_word(masked, span_starts[span], span_starts[uint64(span + 1)])
-        for span in range(span_count):  # In this short loop without a branch, the cache misses overlap.
-            slot, key = span_ids[span] >> uint64(64 - _SPAN_SLOT_BITS), span_ids[span] << uint64(_ID_BITS)
+        for span in range(span_count):  # In this loop without a branch, the cache misses overlap.
+            span_hash = hash_short_word(masked, span_starts[span], span_starts[uint64(span + 1)])
+            slot, key = span_hash >> uint64(64 - _SPAN_SLOT_BITS), span_hash << uint64(_ID_BITS)
             span_ids[span] = min(spans[slot] ^ key, spans[slot ^ uint64(1)] ^ key)
         for span in range(span_count):
             if span_ids[span] < uint64(1 << _ID_BITS):

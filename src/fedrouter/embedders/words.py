@@ -12,8 +12,19 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy import uint64
 
-from fedrouter.embedders.word_hashes import PADDING_SIZE, hash_word, is_alphanumeric, list_word_starts
+from fedrouter.embedders.word_hashes import (
+    PADDING_SIZE,
+    VECTOR_SIZE,
+    copy_padded_text,
+    copy_vectors,
+    hash_short_word,
+    hash_word,
+    is_alphanumeric,
+    is_ascii,
+    list_word_starts,
+)
 from fedrouter.numerics.arrays import Array
+from fedrouter.numerics.byte_access import HIGH_BITS, read_integer
 from fedrouter.numerics.compilation import compile_inline, define_kernel
 from fedrouter.numerics.hashing import HASH_FACTOR
 
@@ -41,18 +52,18 @@ MAX_NAME_HASH, NAME_BIT_COUNT = 255, 60
 # The columns of `FilteredTexts.notes` for capitalized words.
 FIRST_FORM_COLUMN, FORM_COLUMN_COUNT, FORM_HASH_BIT_COUNT = 3, 8, 24
 NOTE_COUNT = FIRST_FORM_COLUMN + FORM_COLUMN_COUNT
-_NO_FLAGS = np.zeros(0, np.bool_)
 
 
 class Occurrences(NamedTuple):
     """The words of n texts. Those of a text begin at its entry of `starts`.
 
-    `word_indices` is -1 outside the table. `notes` has the first three columns of that of FilteredTexts.
+    `word_indices` is -1 outside the table. `offsets` has each word's first byte within its text. `notes` has the first
+    three columns of that of FilteredTexts.
     """
 
     starts: Array
     word_indices: Array
-    opens_sentence: Array
+    offsets: Array
     notes: Array
 
 
@@ -79,33 +90,31 @@ class WordTable:
 
     def __init__(self, words: Sequence[str]) -> None:
         """Earlier `words` get their own slots, so the frequent ones should be first."""
-        self._slots = np.zeros(1 << (2 * len(words) + 1).bit_length(), np.uint32)
-        self._slot_words = np.full(len(self._slots), -1, np.int32)
+        # An entry has a key above its word's index. The last slot stays empty.
+        self._slots = np.zeros((1 << (2 * len(words) + 1).bit_length()) + 1, np.uint64)
         self.find_words(*join_texts([" ".join(words).encode()]), len(words), is_inserting=True)
 
-    def filter_texts(self, content: bytes, sizes: Array, is_removed: Array = _NO_FLAGS) -> FilteredTexts:
-        """Remove the words outside the table. `is_removed` may have a flag for each word that `find_words` gives."""
-        output, sizes = np.empty(len(content), np.uint8), sizes.copy()
+    def filter_texts(self, content: bytes, sizes: Array) -> FilteredTexts:
+        """Remove the words outside the table."""
+        output, sizes = np.empty(len(content) + PADDING_SIZE, np.uint8), sizes.copy()
         notes = np.zeros((len(sizes), NOTE_COUNT), np.int64)
-        size = load_filter_kernel()(content, sizes, self._slots, is_removed, *_allocate_scratch(sizes), output, notes)
+        size = load_filter_kernel()(content, sizes, self._slots, *_allocate_scratch(sizes), output, notes)
         return FilteredTexts(output[:size].tobytes(), sizes, notes)
 
     def find_words(self, content: bytes, sizes: Array, allowed_count: int, is_inserting: bool = False) -> Occurrences:
         """The `notes` are those of a table with only the first `allowed_count` words."""
-        capacity = len(content) // 2 + len(sizes)
-        result = Occurrences(
-            np.zeros(len(sizes) + 1, np.int64), np.empty(capacity, np.int32), np.empty(capacity, np.bool_),
-            np.empty((len(sizes), 3), np.int64),
-        )  # fmt: skip
-        tables = self._slots, self._slot_words, allowed_count, is_inserting
-        load_slot_kernel()(content, sizes, *tables, *_allocate_scratch(sizes), *result)
-        return result._replace(word_indices=result.word_indices[: result.starts[-1]])
+        capacity = len(content) // 2 + len(sizes) + PADDING_SIZE
+        starts, notes = np.zeros(len(sizes) + 1, np.int64), np.empty((len(sizes), 3), np.int64)
+        indices, offsets = np.empty(capacity, np.uint32), np.empty(capacity, np.uint32)
+        table = self._slots, allowed_count, is_inserting
+        load_slot_kernel()(content, sizes, *table, *_allocate_scratch(sizes), starts, indices, offsets, notes)
+        return Occurrences(starts, indices[: starts[-1]].view(np.int32), offsets[: starts[-1]], notes)
 
 
-def _allocate_scratch(sizes: Array) -> tuple[Array, Array, Array]:
-    """Return the kernels' `is_word_character`, `text_rows` and `word_rows`."""
+def _allocate_scratch(sizes: Array) -> tuple[Array, Array]:
+    """Return the kernels' `text_rows` and `word_rows`."""
     size = int(sizes[sizes.argmax()]) if len(sizes) else 0
-    return _IS_WORD_CHARACTER, np.empty((2, size + PADDING_SIZE), np.uint8), np.empty((3, size // 2 + 2), np.uint64)
+    return np.empty((2, size + PADDING_SIZE), np.uint8), np.empty((3, size // 2 + PADDING_SIZE), np.uint32)
 
 
 def join_texts(texts: Sequence[bytes]) -> tuple[bytes, Array]:
@@ -137,25 +146,32 @@ def read_code_point(content: bytes | Array, index: int, end: int) -> tuple[int, 
 
 
 @compile_inline
-def _split_words(
-    content: bytes, start: int, end: int, is_word_character: Array, masked: Array, is_start: Array, starts: Array
-) -> int:
+def _is_word_character(code_point: int) -> bool:
+    return bool(_IS_WORD_CHARACTER[uint64(min(code_point, 0x10000))])
+
+
+@compile_inline
+def _split_words(content: bytes, start: int, end: int, masked: Array, is_start: Array, starts: Array) -> int:
     """Fill `masked` and `starts` for the text from `start` to `end`, and return its word count."""
-    size, all_bits = end - start, np.uint8(0)
-    for index in range(size):
-        byte = np.uint8(content[uint64(start + index)])
-        masked[index] = byte if is_alphanumeric(byte) | (byte >= 0x80) else np.uint8(0)
-        all_bits = np.uint8(all_bits | byte)
-    for index in range(size if all_bits >= 0x80 else 0):
-        if masked[index] >= 0xC0:
-            code_point, after = read_code_point(content, start + index, end)
-            if not is_word_character[uint64(min(code_point, 0x10000))]:
-                for offset in range(index, after - start):
-                    masked[offset] = 0
+    size = end - start
+    copy_padded_text(masked, content, start, end)
+    for offset in range(0, 0 if is_ascii(masked, size) else size, 8):
+        for index in range(offset, offset + 8 if read_integer(masked, offset) & HIGH_BITS else 0):
+            if masked[uint64(index)] >= 0xC0:
+                code_point, after = read_code_point(content, start + index, end)
+                while not _is_word_character(code_point) and after > start + index:
+                    after -= 1
+                    masked[uint64(after - start)] = 0
+    for offset in range(0, size, VECTOR_SIZE):
+        for index in range(VECTOR_SIZE):
+            byte = masked[uint64(offset + index)]
+            masked[uint64(offset + index)] = byte if is_alphanumeric(byte) | (byte >= 0x80) else np.uint8(0)
     is_start[0] = masked[0] != 0
-    for index in range(size - 1):
-        is_start[uint64(index + 1)] = (masked[index] == 0) & (masked[uint64(index + 1)] != 0)
-    return list_word_starts(masked, size, is_start, starts)
+    for offset in range(0, size, VECTOR_SIZE):
+        for index in range(VECTOR_SIZE):
+            following = uint64(offset + index + 1)
+            is_start[following] = (masked[uint64(offset + index)] == 0) & (masked[following] != 0)
+    return list_word_starts(size, is_start, starts)
 
 
 @compile_inline
@@ -167,17 +183,34 @@ def copy_bytes(output: Array, position: int, content: bytes | Array, start: int,
 
 @compile_inline
 def _split_hash(slots: Array, word_hash: Any) -> tuple[Any, Any]:
-    """Return the word's first slot, and its entry: 31 other bits of its hash."""
-    return word_hash >> uint64(40) & uint64(len(slots) - 1), np.uint32(word_hash >> uint64(8) | uint64(1))
+    """Return the word's first slot, and its key: 31 other bits of its hash, in the high half."""
+    return word_hash >> uint64(40) & uint64(len(slots) - 2), (word_hash >> uint64(8) | uint64(1)) << uint64(32)
 
 
 @compile_inline
-def _find_slot(slots: Array, word_hash: Any) -> tuple[int, int]:
-    """Return the word's slot, which is empty if the table lacks it, and its entry."""
-    slot, entry = _split_hash(slots, word_hash)
-    while (slots[slot] != entry) & (slots[slot] != 0):
-        slot = (slot + uint64(1)) & uint64(len(slots) - 1)
-    return slot, entry
+def _find_slot(slots: Array, masked: Array, starts: Array, word: int) -> tuple[Any, Any]:
+    """Return the word's slot, which is empty if the table lacks it, and its key."""
+    slot, key = _split_hash(slots, hash_word(masked, starts[word], starts[word + 1]))
+    while ((slots[slot] ^ key) >> uint64(32) != 0) & (slots[slot] != 0):
+        slot = (slot + uint64(1)) & uint64(len(slots) - 2)
+    return slot, key
+
+
+@compile_inline
+def _look_up_words(
+    masked: Array, starts: Array, word_count: int, slots: Array, allowed_count: int, indices: Array, candidates: Array
+) -> int:
+    """Fill `indices` for the short allowed words that are in their first two slots. List and count the others.
+
+    In this loop without a branch, the cache misses overlap.
+    """
+    candidate_count = uint64(0)
+    for word in range(word_count):
+        slot, key = _split_hash(slots, hash_short_word(masked, starts[word], starts[uint64(word + 1)]))
+        index = min(slots[slot] ^ key, slots[slot + uint64(1)] ^ key)
+        indices[word], candidates[candidate_count] = np.uint32(index), word
+        candidate_count += uint64(index >= uint64(allowed_count))
+    return int(np.int64(candidate_count))
 
 
 @compile_inline
@@ -191,7 +224,7 @@ def _hash_name(content: bytes, index: int, end: int) -> int:
 
 
 @compile_inline
-def _opens_sentence(content: bytes, word_start: int, text_start: int) -> bool:
+def opens_sentence(content: bytes, word_start: int, text_start: int) -> bool:
     previous = word_start - 1 - (content[uint64(max(word_start - 1, text_start))] == _SPACE)
     return bool((previous < text_start) | _IS_SENTENCE_END[uint64(content[uint64(max(previous, text_start))])])
 
@@ -199,7 +232,7 @@ def _opens_sentence(content: bytes, word_start: int, text_start: int) -> bool:
 @compile_inline
 def _note_unknown_word(content: bytes, start: int, end: int, text_start: int, notes: Array, row: int) -> None:
     notes[row, 0] -= 1
-    if not (_CAPITAL_A <= content[start] <= _CAPITAL_Z and _opens_sentence(content, start, text_start)):
+    if not (_CAPITAL_A <= content[start] <= _CAPITAL_Z and opens_sentence(content, start, text_start)):
         word_hash = _hash_name(content, start, end)
         notes[row, 1] = max(notes[row, 1], word_hash)
         notes[row, 2] |= 1 << (word_hash >> 1) % NAME_BIT_COUNT
@@ -227,110 +260,101 @@ def _finish_notes(known_count: int, notes: Array, row: int) -> None:
 
 
 @compile_inline
-def _find_word_end(masked: Array, offset: int) -> int:
-    while masked[uint64(offset)]:
-        offset += 1
-    return offset
+def _find_word_end(content: bytes, index: int, end: int) -> int:
+    while index < end:
+        code_point, after = read_code_point(content, index, end)
+        if not _is_word_character(code_point):
+            break
+        index = after
+    return index
 
 
 @compile_inline
-def _is_flagged(flags: Array, index: int) -> bool:
-    return index < len(flags) and flags[uint64(index)]
+def remove_words(
+    content: bytes, text_start: int, end: int, offsets: Array, count: int, output: Array, position: int
+) -> int:
+    """Write the text at `position` without the words at its first `count` `offsets`, and return the position after it.
+
+    `output` needs PADDING_SIZE further bytes.
+    """
+    pending, first_position, number_end = text_start, position, -2
+    for word in range(count):
+        start = text_start + int(offsets[word])
+        is_number = _ZERO <= content[start] <= _NINE
+        if is_number and start == number_end + 1 and content[number_end] in (_COMMA, _PERIOD):
+            position -= 1
+        else:
+            position = copy_vectors(output, position, content, pending, start)
+        pending = _find_word_end(content, start, end)
+        if is_number:
+            output[position] = _ZERO
+            position, number_end = position + 1, pending
+        elif pending < end and content[pending] == _SPACE:
+            pending += position == first_position or output[position - 1] <= _SPACE
+    return copy_vectors(output, position, content, pending, end)
 
 
-_SCRATCH_TYPES = (np.uint8, 1), (np.uint8, 2), (np.uint64, 2)
+_SCRATCH_TYPES = (np.uint8, 2), (np.uint32, 2)
 
 
 @define_kernel(
-    bytes, (np.int64, 1), (np.uint32, 1), (np.int32, 1), int, int, *_SCRATCH_TYPES, (np.int64, 1), (np.int32, 1),
-    (np.bool_, 1), (np.int64, 2), nogil=True,
+    bytes, (np.int64, 1), (np.uint64, 1), int, int, *_SCRATCH_TYPES, (np.int64, 1), (np.uint32, 1), (np.uint32, 1),
+    (np.int64, 2), nogil=True,
 )  # fmt: skip
 def load_slot_kernel(
-    content: bytes, sizes: Array, slots: Array, slot_words: Array, allowed_count: int, is_inserting: int,
-    is_word_character: Array, text_rows: Array, word_rows: Array, text_starts: Array, word_indices: Array,
-    opens_sentence: Array, notes: Array,
+    content: bytes, sizes: Array, slots: Array, allowed_count: int, is_inserting: int, text_rows: Array,
+    word_rows: Array, text_starts: Array, word_indices: Array, offsets: Array, notes: Array,
 ) -> None:  # fmt: skip
     """Fill the arrays of Occurrences."""
-    masked, starts, hashes, first_entries, end, count = text_rows[0], word_rows[0], word_rows[1], word_rows[2], 0, 0
+    masked, candidates, end = text_rows[0], word_rows[0], 0
     for row in range(len(sizes)):
-        text_start, end, known_count = end, end + sizes[row], 0
+        text_start, end = end, end + sizes[row]
+        starts, indices = offsets[text_starts[row] :], word_indices[text_starts[row] :]
         notes[row, 0] = notes[row, 1] = notes[row, 2] = 0
-        word_count = _split_words(content, text_start, end, is_word_character, masked, text_rows[1], starts)
-        for word in range(word_count):
-            hashes[word] = hash_word(masked, starts[word], starts[uint64(word + 1)])
-        for word in range(word_count):  # In this short loop without a branch, the cache misses overlap.
-            slot, entry = _split_hash(slots, hashes[word])
-            first_entries[word] = uint64(slots[slot] ^ entry) << uint64(32) | uint64(np.uint32(slot_words[slot]))
-        for word in range(word_count):
-            index, offset = np.int64(first_entries[word]), int(np.int64(starts[word]))
-            start = text_start + offset
-            if first_entries[word] >= uint64(allowed_count):
-                slot, entry = _find_slot(slots, hashes[word])
-                if is_inserting:
-                    slots[slot], slot_words[slot] = entry, word
-                index = slot_words[slot]
-                known_count -= not 0 <= index < allowed_count
-                if index >= allowed_count or (index < 0 and not _ZERO <= content[start] <= _NINE):
-                    word_end = text_start + _find_word_end(masked, offset)
-                    _note_unknown_word(content, start, word_end, text_start, notes, row)
-            word_indices[uint64(count)] = index
-            opens_sentence[uint64(count)] = _opens_sentence(content, start, text_start)
-            count, known_count = count + 1, known_count + 1
-        text_starts[row + 1] = count
+        known_count = _split_words(content, text_start, end, masked, text_rows[1], starts)
+        text_starts[row + 1] = text_starts[row] + known_count
+        for candidate in range(_look_up_words(masked, starts, known_count, slots, allowed_count, indices, candidates)):
+            word = candidates[candidate]
+            (slot, key), start = _find_slot(slots, masked, starts, word), text_start + int(starts[word])
+            if is_inserting:
+                slots[slot] = key | uint64(word)
+            index = np.int64(slots[slot] ^ key) if slots[slot] else np.int64(-1)
+            indices[word] = np.uint32(index)
+            known_count -= not 0 <= index < allowed_count
+            if index >= allowed_count or (index < 0 and not _ZERO <= content[start] <= _NINE):
+                _note_unknown_word(content, start, _find_word_end(content, start, end), text_start, notes, row)
         _finish_notes(known_count, notes, row)
 
 
-@define_kernel(
-    bytes, (np.int64, 1), (np.uint32, 1), (np.bool_, 1), *_SCRATCH_TYPES, (np.uint8, 1), (np.int64, 2), nogil=True
-)
+@define_kernel(bytes, (np.int64, 1), (np.uint64, 1), *_SCRATCH_TYPES, (np.uint8, 1), (np.int64, 2), nogil=True)
 def load_filter_kernel(
-    content: bytes, sizes: Array, slots: Array, is_removed: Array, is_word_character: Array, text_rows: Array,
-    word_rows: Array, output: Array, notes: Array,
-) -> int:  # fmt: skip
+    content: bytes, sizes: Array, slots: Array, text_rows: Array, word_rows: Array, output: Array, notes: Array
+) -> int:
     """Write the filtered texts to `output` and their sizes to `sizes`, and return the total size."""
-    masked, starts, hashes, candidates = text_rows[0], word_rows[0], word_rows[1], word_rows[2]
-    end, position, next_flag = 0, 0, 0
+    masked, starts, candidates, removed_offsets = text_rows[0], word_rows[0], word_rows[1], word_rows[2]
+    end = position = 0
     for row in range(len(sizes)):
-        text_start, end, pending, first_position, number_end = end, end + sizes[row], end, position, -2
-        kept_count = known_count = _split_words(content, pending, end, is_word_character, masked, text_rows[1], starts)
-        first_flag, next_flag = next_flag, next_flag + known_count
-        candidate_count = 0
-        for word in range(known_count):
-            hashes[word] = hash_word(masked, starts[word], starts[uint64(word + 1)])
-        # Most words are in their first slot and stay. In this short loop without a branch, the cache misses overlap.
-        for word in range(known_count):
-            slot, entry = _split_hash(slots, hashes[word])
-            candidates[uint64(candidate_count)] = word
-            candidate_count += (slots[slot] != entry) | _is_flagged(is_removed, first_flag + word)
+        text_start, end, first_position, removed_count = end, end + sizes[row], position, 0
+        word_count = _split_words(content, text_start, end, masked, text_rows[1], starts)
+        candidate_count = _look_up_words(masked, starts, word_count, slots, len(slots), removed_offsets, candidates)
         for candidate in range(candidate_count):
-            word = int(np.int64(candidates[candidate]))
-            slot, _ = _find_slot(slots, hashes[word])
-            if slots[slot] and not _is_flagged(is_removed, first_flag + word):
+            word = candidates[candidate]
+            if slots[_find_slot(slots, masked, starts, word)[0]]:
                 continue
-            start = text_start + int(np.int64(starts[word]))
-            word_end = text_start + _find_word_end(masked, start - text_start)
-            is_number = _ZERO <= content[start] <= _NINE
-            kept_count, known_count = kept_count - 1, known_count - (slots[slot] == 0)
-            if not (slots[slot] or is_number):
-                _note_unknown_word(content, start, word_end, text_start, notes, row)
-                is_form = content[start] >= 0x80  # Only an ASCII letter is lowered here.
-                if _CAPITAL_A <= content[start] <= _CAPITAL_Z:
-                    masked[start - text_start] |= 0x20
-                    slot, _ = _find_slot(slots, hash_word(masked, starts[word], starts[uint64(word + 1)]))
-                    is_form = slots[slot] != 0
-                if is_form and not _opens_sentence(content, start, text_start):
-                    note_form(notes[row], hash_form(content, start, word_end))
-            if is_number and start == number_end + 1 and content[number_end] in (_COMMA, _PERIOD):
-                position -= 1
-            else:
-                position = copy_bytes(output, position, content, pending, start)
-            pending = word_end
-            if is_number:
-                output[position] = _ZERO
-                position, number_end = position + 1, pending
-            elif pending < end and content[pending] == _SPACE:
-                pending += position == first_position or output[position - 1] <= _SPACE
-        position = copy_bytes(output, position, content, pending, end) if kept_count else first_position
+            removed_offsets[removed_count], start = starts[word], text_start + int(starts[word])
+            removed_count += 1
+            if _ZERO <= content[start] <= _NINE:
+                continue
+            word_end = _find_word_end(content, start, end)
+            _note_unknown_word(content, start, word_end, text_start, notes, row)
+            is_form = content[start] >= 0x80  # Only an ASCII letter is lowered here.
+            if _CAPITAL_A <= content[start] <= _CAPITAL_Z:
+                masked[starts[word]] |= 0x20
+                is_form = slots[_find_slot(slots, masked, starts, word)[0]] != 0
+            if is_form and not opens_sentence(content, start, text_start):
+                note_form(notes[row], hash_form(content, start, word_end))
+        if removed_count < word_count:
+            position = remove_words(content, text_start, end, removed_offsets, removed_count, output, position)
         sizes[row] = position - first_position
-        _finish_notes(known_count, notes, row)
+        _finish_notes(word_count - removed_count, notes, row)
     return position

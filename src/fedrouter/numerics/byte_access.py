@@ -7,9 +7,12 @@ from numpy import uint64
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.compilation import compile_inline
 
+# The lowest and the highest bit of each byte.
+LOW_BITS, HIGH_BITS = uint64(0x0101010101010101), uint64(0x8080808080808080)
+
 
 @compile_inline
-def read_integer(data: Array, offset: Any) -> Any:
+def read_integer(data: bytes | Array, offset: Any) -> Any:
     """Return the little-endian uint64 at `offset`."""
     value = uint64(0)
     for index in range(8):

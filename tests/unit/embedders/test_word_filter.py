@@ -1,10 +1,12 @@
 import json
 
 import numpy as np
+import pyarrow as pa
 import pytest
 from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
+from fedrouter.client.vocabulary.word_list import LabeledTexts, WordList, create_lexicon
 from fedrouter.embedders import EmbedderError, EmbedderSettings, create_embedder, load_embedder, resolve_embedder
 from fedrouter.embedders.word_filter import DEFAULT_ALLOWLIST_PATH, read_allowlist
 from fedrouter.embedders.words import WordTable, join_texts
@@ -99,10 +101,15 @@ def test_texts_without_an_allowed_word_share_one_unit_vector(default_embedder):
     assert np.linalg.norm(first) == pytest.approx(1)
 
 
-def test_flagged_occurrences_are_removed_like_names():
-    contents = FILTER.encode_texts(["pay Acme target in Court, target 7", "target"])
-    content, sizes, _ = FILTER.table.filter_texts(*contents, np.array([0, 0, 1, 0, 1, 0, 0, 1], np.bool_))
-    assert (content, sizes.tolist()) == (b"pay in , target 0", [17, 0])
+def remove_listed_words(word_filter, texts, listed_words):
+    word_rows = np.isin(list(create_lexicon(word_filter).indices), listed_words).astype(np.int64)
+    word_list = WordList(word_filter, word_rows, np.ones((2, 2, 65)) * [[[1]], [[0]]], {}, 0, None, b"")
+    return word_list.filter_texts(LabeledTexts(pa.array(texts, pa.string()), *np.zeros((2, len(texts)), np.uint64)))
+
+
+def test_listed_words_are_removed_like_names():
+    texts = ["pay Acme target in Court, lease 7", "target"]
+    assert remove_listed_words(FILTER, texts, ["target", "Court"]) == ["pay in , lease 0", ""]
     assert FILTER.list_removed_words("Ask Acme about target 7") == ["Acme", "7"]
 
 
@@ -143,8 +150,7 @@ def test_text_without_spaces_is_split_by_the_words_of_the_list(tmp_path):
     word_filter, text = read_allowlist(path), "王伟的租赁合同纠纷GDPR"
     assert word_filter.filter_text(text).split() == ["的", "租赁合同", "纠纷", "GDPR"]
     assert word_filter.filter_into_bytes([text])[0].decode() == word_filter.filter_text(text)
-    content, _, _ = word_filter.table.filter_texts(*word_filter.encode_texts([text]), np.arange(6) != 4)
-    assert content.decode().split() == ["纠纷"]
+    assert remove_listed_words(word_filter, [text], ["的", "租赁合同", "gdpr", "Gdpr"])[0].split() == ["纠纷"]
 
 
 def test_configured_embedder_has_one_space_per_allowlist(tmp_path):

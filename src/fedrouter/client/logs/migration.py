@@ -16,7 +16,7 @@ from fedrouter.formats.federation import EmbeddingSpace
 
 def find_python_cells(cells: pa.Array, texts: RowTexts) -> dict[int, str]:
     """Return the cells from which `extract_texts` read `texts` as Python text. Release 0.3.2 embedded them whole."""
-    rows = np.intersect1d(texts.decoded_rows, texts.rows)
+    rows = texts.decoded_rows[np.isin(texts.decoded_rows, texts.rows)]
     if not len(rows) or pa.types.is_nested(cells.type) or isinstance(cells, pa.ExtensionArray):
         return {}
     text = cells.take(rows).cast(pa.string()).fill_null("")

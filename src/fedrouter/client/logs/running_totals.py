@@ -35,7 +35,7 @@ class _Header(msgspec.Struct):
 
 
 # Another release may count differently. Increment the number when the arrays of any totals change.
-_RELEASE = metadata.version("fedrouter"), 3
+_RELEASE = metadata.version("fedrouter"), 4
 
 
 def update_totals(

@@ -16,10 +16,10 @@ from fedrouter.client.vocabulary.word_list import (
     create_lexicon,
 )
 from fedrouter.embedders.word_filter import WordFilter, fold_word, split_words
-from fedrouter.embedders.words import NAME_BIT_COUNT
+from fedrouter.embedders.words import NAME_BIT_COUNT, opens_sentence
 from fedrouter.formats.identifiers import IdentifierKind, hash_identifier
 from fedrouter.numerics.arrays import Array
-from fedrouter.numerics.compilation import define_kernel
+from fedrouter.numerics.compilation import compile_inline, define_kernel
 from fedrouter.numerics.key_index import KeyIndex
 
 _LABEL_KINDS: tuple[IdentifierKind, ...] = ("client", "matter")
@@ -39,11 +39,13 @@ _MAX_COMMON_WORD_COUNT = 4096
 # A repeated text is found by its digest's bit. That skips 4% of 20 million distinct texts.
 _SEEN_TEXT_BIT_COUNT = 1 << 28
 # A word's counts: its uses by bucket for each row of `find_buckets`, its uses as a name by matter, and its uses by
-# each name of an unlabeled text.
+# each name of an unlabeled text. `_complete_counts` derives the columns that repeat others.
 _KIND_SIZE = BUCKET_COUNT + 1
 _NAME_COLUMN, _NAME_BIT_COLUMN = 3 * _KIND_SIZE, 4 * _KIND_SIZE
 # The first rows are that of every word without a count, and that which counts all texts.
 _EMPTY_ROW, _TEXT_ROW = range(2)
+# The low bits of a form's entry. Above them is the row that counts its uses, or _EMPTY_ROW.
+_IS_DESCRIBED, _MAY_BE_NAME, _FLAG_COUNT = 1, 2, 2
 _MAX_SPARSE_SHARE, _MIN_SAVED_TEXT_COUNT = 0.01, 5000
 
 
@@ -60,6 +62,9 @@ class WordCounts:
         # By client and by matter, a bit for each bucket in which a word may be a party.
         self._party_buckets, self._is_forced = np.zeros((2, word_count), np.uint64), np.zeros(word_count, np.bool_)
         self._added_text_count = 0
+        # By 1 more than a form's index, its entry, or 0 until it occurs. A list is not exported.
+        self._form_entries = [np.zeros(len(self._lexicon.allowed_words), np.uint32)]
+        self._form_entries[0][0] = _IS_DESCRIBED
         self._seen_text_bits = np.zeros(_SEEN_TEXT_BIT_COUNT // 8, np.uint8)
 
     def add_labels(self, labels: Iterable[str]) -> None:
@@ -89,11 +94,12 @@ class WordCounts:
         rows = rows[self._seen_text_bits.take(offsets) & masks == 0]
         np.bitwise_or.at(self._seen_text_bits, offsets, masks)
         content, sizes = (batch := batch.select_rows(rows)).encode_texts(self._word_filter)
-        starts, forms, opens_sentence, notes = lexicon.find_original_forms(content, sizes)
+        occurrences = lexicon.find_original_forms(content, sizes)
+        scratch = np.empty((2, np.diff(occurrences.starts).max(initial=0) + 1), np.uint32)
         self._sparse_text_count += _load_counting_kernel()(
-            starts, forms, opens_sentence, notes, batch.find_buckets(notes[:, 1]), lexicon.allowed_count,
-            lexicon.form_words, lexicon.folded_words, self._word_rows, self._count_rows(),
-            np.zeros((len(self._counts), 2), np.int32), np.empty(3 + NAME_BIT_COUNT, np.uint64), self._counts,
+            content, sizes, *occurrences, batch.find_buckets(occurrences.notes[:, 1]), lexicon.allowed_count,
+            lexicon.form_words, lexicon.folded_words, self._word_rows, self._count_rows(), self._form_entries[0],
+            np.zeros((2, len(self._counts)), np.int32), scratch, self._counts,
         )  # fmt: skip
 
     def _count_rows(self) -> int:
@@ -124,7 +130,7 @@ class WordCounts:
 
     def create_word_list(self, earlier_common_words: bytes | None = None) -> WordList:
         """`earlier_common_words` are the `common_words` of the latest list that had them."""
-        lexicon, counts = self._lexicon, self._counts[: self._count_rows()]
+        lexicon, counts = self._lexicon, _complete_counts(self._counts[: self._count_rows()])
         text_counts, text_count = counts[_TEXT_ROW].astype(np.int64), int(counts[_TEXT_ROW, :_KIND_SIZE].sum())
         kinds = [slice(start, start + _KIND_SIZE) for start in range(0, _NAME_BIT_COLUMN, _KIND_SIZE)]
         use_counts, name_counts = (counts[:, kinds[kind]].sum(1, np.int64)[self._word_rows] for kind in (0, -1))
@@ -194,46 +200,68 @@ class WordCounts:
         )  # fmt: skip
 
 
+def _complete_counts(counts: Array) -> Array:
+    """The kernel counts a labeled text only in the first two kinds, and an unlabeled one only in the third."""
+    counts, names = counts.copy(), slice(2 * _KIND_SIZE, _NAME_COLUMN)
+    counts[:, BUCKET_COUNT] = counts[:, _KIND_SIZE + BUCKET_COUNT] = counts[:, names].sum(axis=1)
+    counts[:, names][:, :-1] += counts[:, _KIND_SIZE : _KIND_SIZE + BUCKET_COUNT]
+    return counts
+
+
+@compile_inline
+def _count_uses(counts: Array, rows: Array, row_count: int, column: int) -> None:
+    counts[_TEXT_ROW, np.uint64(column)] += 1
+    for index in range(row_count):
+        counts[rows[index], np.uint64(column)] += 1
+
+
 @define_kernel(
-    (np.int64, 1), (np.int32, 1), (np.bool_, 1), (np.int64, 2), (np.int64, 2), int, (np.int32, 1), (np.int64, 1),
-    (np.uint32, 1), int, (np.int32, 2), (np.uint64, 1), (np.uint32, 2), nogil=True,
+    bytes, (np.int64, 1), (np.int64, 1), (np.int32, 1), (np.uint32, 1), (np.int64, 2), (np.int64, 2), int,
+    (np.int32, 1), (np.int64, 1), (np.uint32, 1), int, (np.uint32, 1), (np.int32, 2), (np.uint32, 2), (np.uint32, 2),
+    nogil=True,
 )  # fmt: skip
 def _load_counting_kernel(
-    starts: Array, forms: Array, opens_sentence: Array, notes: Array, buckets: Array, allowed_count: int,
-    form_words: Array, folded_words: Array, word_rows: Array, row_count: int, last_texts: Array, columns: Array,
-    counts: Array,
+    content: bytes, sizes: Array, starts: Array, forms: Array, offsets: Array, notes: Array, buckets: Array,
+    allowed_count: int, form_words: Array, folded_words: Array, word_rows: Array, row_count: int, form_entries: Array,
+    last_texts: Array, scratch: Array, counts: Array,
 ) -> int:  # fmt: skip
     """Return the number of texts that lose most words. `last_texts` keeps a row from counting twice in a text."""
-    sparse_count = 0
+    sparse_count, text_start, used_rows, candidates = 0, 0, scratch[0], scratch[1]
     for text in range(len(notes)):
-        for kind in range(3):
-            columns[kind] = kind * _KIND_SIZE + buckets[kind, text]
-        column_count, has_use, name_bits = 3, False, notes[text, 2] * (buckets[1, text] == BUCKET_COUNT)
-        for bit in range(NAME_BIT_COUNT if name_bits else 0):
-            columns[column_count] = _NAME_BIT_COLUMN + bit
-            column_count += name_bits >> bit & 1
-        for column in range(column_count):
-            counts[_TEXT_ROW, columns[column]] += 1
+        use_count = candidate_count = 0
+        last_texts[0, _EMPTY_ROW] = text + 1
         for index in range(np.uint64(starts[text]), np.uint64(starts[text + 1])):
-            if forms[index] < 0:
-                continue
-            word, is_use = np.uint64(form_words[np.uint64(forms[index])]), forms[index] < allowed_count
-            folded = np.uint64(folded_words[word])
-            for new_word in (word, folded):
-                if word_rows[new_word] == _EMPTY_ROW:
-                    word_rows[new_word], row_count = row_count, row_count + 1
-            row, has_use = word_rows[word], has_use | is_use
-            is_new_use = is_use & (last_texts[row, 0] <= text)
-            last_texts[row, 0] = max(last_texts[row, 0], (text + 1) * is_use)
-            for column in range(3):
-                counts[row, columns[column]] += is_new_use
-            for column in range(3, column_count):
-                counts[row, columns[column]] += is_new_use
-            row = word_rows[folded]
-            if ((folded != word) | (not is_use)) & (not opens_sentence[index]) and last_texts[row, 1] <= text:
-                last_texts[row, 1] = text + 1
-                counts[row, _NAME_COLUMN + buckets[1, text]] += 1
-        sparse_count += notes[text, 0] < 0 or not has_use
+            form = forms[index]
+            if not form_entries[np.uint64(form + 1)]:
+                word, folded = np.int64(form_words[form]), folded_words[form_words[form]]
+                for new_word in (word, folded):
+                    if word_rows[new_word] == _EMPTY_ROW:
+                        word_rows[new_word], row_count = row_count, row_count + 1
+                flags = _IS_DESCRIBED + _MAY_BE_NAME * (folded != word or form >= allowed_count)
+                form_entries[form + 1] = (word_rows[word] * (form < allowed_count) << _FLAG_COUNT) + flags
+            entry = form_entries[np.uint64(form + 1)]
+            row = np.uint64(entry >> _FLAG_COUNT)
+            used_rows[np.uint64(use_count)], candidates[np.uint64(candidate_count)] = row, index
+            use_count += last_texts[0, row] <= text
+            candidate_count += entry & _MAY_BE_NAME != 0
+            last_texts[0, row] = text + 1
+        if buckets[1, text] < BUCKET_COUNT:
+            _count_uses(counts, used_rows, use_count, buckets[0, text])
+            _count_uses(counts, used_rows, use_count, _KIND_SIZE + buckets[1, text])
+        else:
+            _count_uses(counts, used_rows, use_count, 2 * _KIND_SIZE + buckets[2, text])
+            name_bits, column = notes[text, 2] & (1 << NAME_BIT_COUNT) - 1, _NAME_BIT_COLUMN
+            while name_bits:
+                if name_bits & 1:
+                    _count_uses(counts, used_rows, use_count, column)
+                step = 1 if name_bits & 15 else 4
+                name_bits, column = name_bits >> step, column + step
+        for candidate in range(candidate_count):
+            if not opens_sentence(content, text_start + int(offsets[candidates[candidate]]), text_start):
+                name_row = word_rows[folded_words[form_words[forms[candidates[candidate]]]]]
+                counts[name_row, _NAME_COLUMN + buckets[1, text]] += last_texts[1, name_row] <= text
+                last_texts[1, name_row] = text + 1
+        sparse_count, text_start = sparse_count + (notes[text, 0] < 0 or not use_count), text_start + sizes[text]
     return sparse_count
 
 

@@ -14,7 +14,8 @@ import xxhash
 from fedrouter.client.string_arrays import convert_strings, join_strings, select_strings
 from fedrouter.embedders.excerpts import restore_name_hashes
 from fedrouter.embedders.word_filter import DEFAULT_ALLOWLIST_PATH, WordFilter, fold_word, split_words
-from fedrouter.embedders.words import FIRST_FORM_COLUMN, FilteredTexts, Occurrences, WordTable
+from fedrouter.embedders.word_hashes import PADDING_SIZE
+from fedrouter.embedders.words import FIRST_FORM_COLUMN, FilteredTexts, Occurrences, WordTable, remove_words
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.caching import cached_property
 from fedrouter.numerics.compilation import define_kernel
@@ -86,6 +87,9 @@ class Lexicon:
         self.form_words = np.array(
             [self.indices.get(form, self.indices[fold_word(form)]) for form in (*forms, *name_forms.values())], np.int32
         )
+        # By 1 more than a form's index: 1 more than that of its word if it is allowed, or else 0.
+        self.allowed_words = np.zeros(len(self.form_words) + 1, np.uint32)
+        self.allowed_words[1 : len(forms) + 1] = self.form_words[: len(forms)] + 1
         self.folded_words = np.array([self.indices.get(fold_word(word), index) for index, word in enumerate(words)])
         self.is_capitalized = self.folded_words != np.arange(len(words))
         # Function words, requests and legal terms. Another language's list may capitalize every noun, and so a name.
@@ -99,15 +103,18 @@ class Lexicon:
         return self._table.find_words(content, sizes, self.allowed_count)
 
     def find_original_forms(self, content: bytes, sizes: Array) -> Occurrences:
-        """Return `find_forms`, with the names and the capitalized words that each excerpt records of its text."""
-        starts, forms, opens_sentence, notes = occurrences = self.find_forms(content, sizes)
+        """Return `find_forms`, with the names and the capitalized words that each excerpt records of its text.
+
+        Such a word has the offset of its excerpt's last byte, where no sentence opens.
+        """
+        starts, forms, offsets, notes = occurrences = self.find_forms(content, sizes)
         rows, hashes = restore_name_hashes(content, sizes, notes)
         if not rows:
             return occurrences
         positions = starts[1:][rows]
         forms = np.insert(forms, positions, [self._forms_by_hash.get(value, -1) for value in hashes])
         starts = starts + np.searchsorted(rows, np.arange(len(starts)))
-        return Occurrences(starts, forms, np.insert(opens_sentence[: occurrences.starts[-1]], positions, False), notes)
+        return Occurrences(starts, forms, np.insert(offsets, positions, sizes[rows] - 1), notes)
 
     @cached_property
     def _forms_by_hash(self) -> dict[int, int]:
@@ -167,37 +174,52 @@ class WordList(NamedTuple):
         return self.filter_into_bytes(batch).decode()
 
     def filter_into_bytes(self, batch: LabeledTexts) -> FilteredTexts:
+        """The result has the `notes` of Occurrences."""
         content, sizes = batch.encode_texts(self.word_filter)
         lexicon = create_lexicon(self.word_filter)
-        starts, forms, _, notes = lexicon.find_forms(content, sizes)
-        is_removed, form_words = np.empty(len(forms), np.bool_), lexicon.form_words[: lexicon.allowed_count]
-        _load_removal_kernel()(
-            starts, forms, notes, form_words, self.word_rows, self.keep_rates, batch.find_buckets(), is_removed
-        )
-        return self.word_filter.table.filter_texts(content, sizes, is_removed)
+        occurrences, output = lexicon.find_forms(content, sizes), np.empty(len(content) + PADDING_SIZE, np.uint8)
+        is_kept = np.append(False, self.word_rows == 0)
+        scratch = np.empty(np.diff(occurrences.starts).max(initial=0) + 1, np.uint32)
+        size = _load_removal_kernel()(
+            content, sizes, *occurrences, lexicon.allowed_words, is_kept, self.word_rows, self.keep_rates,
+            batch.find_buckets(), scratch, output,
+        )  # fmt: skip
+        return FilteredTexts(output[:size].tobytes(), sizes, occurrences.notes)
 
 
 @define_kernel(
-    (np.int64, 1), (np.int32, 1), (np.int64, 2), (np.int32, 1), (np.int64, 1), (np.float64, 3), (np.int64, 2),
-    (np.bool_, 1), nogil=True,
+    bytes, (np.int64, 1), (np.int64, 1), (np.int32, 1), (np.uint32, 1), (np.int64, 2), (np.uint32, 1), (np.uint8, 1),
+    (np.int64, 1), (np.float64, 3), (np.int64, 2), (np.uint32, 1), (np.uint8, 1), nogil=True,
 )  # fmt: skip
 def _load_removal_kernel(
-    starts: Array, forms: Array, notes: Array, form_words: Array, word_rows: Array, keep_rates: Array, buckets: Array,
-    is_removed: Array,
-) -> None:  # fmt: skip
-    """Set `is_removed` for each of `forms`. `form_words` has only the allowed ones."""
+    content: bytes, sizes: Array, starts: Array, forms: Array, offsets: Array, notes: Array, allowed_words: Array,
+    is_kept: Array, word_rows: Array, keep_rates: Array, buckets: Array, candidates: Array, output: Array,
+) -> int:  # fmt: skip
+    """Write the filtered texts to `output` and their sizes to `sizes`, and return the total size.
+
+    `is_kept` is 1 for each value of `allowed_words` whose word always stays.
+    """
+    end = position = 0
     for text in range(len(notes)):
+        text_start, end, first_position, removed_count = end, end + sizes[text], position, 0
+        word_sum = candidate_count = np.uint64(0)
+        for index in range(np.uint64(starts[text]), np.uint64(starts[text + 1])):
+            number = allowed_words[np.uint64(forms[index] + 1)]
+            candidates[candidate_count] = index
+            word_sum += np.uint64(number) * np.uint64(is_kept[number])
+            candidate_count += np.uint64(1 - is_kept[number])
         # A draw depends only on the words that always stay, so every pass repeats it, and no name affects it.
-        seed, is_sparse = np.uint64(0), notes[text, 0] < 0
-        for index in range(np.uint64(starts[text]), np.uint64(starts[text + 1])):
-            is_allowed = np.uint32(forms[index]) < len(form_words)
-            word = np.uint64(form_words[np.uint64(forms[index] * is_allowed)])
-            is_removed[index] = is_allowed & (word_rows[word] != 0)
-            seed += (word + np.uint64(1)) * HASH_MULTIPLIER * np.uint64(is_allowed ^ is_removed[index])
-        for index in range(np.uint64(starts[text]), np.uint64(starts[text + 1])):
-            if is_removed[index]:
-                row, word_hash = word_rows[form_words[forms[index]]], np.uint64(form_words[forms[index]] + 1)
-                draw = (seed >> np.uint64(32) ^ word_hash * HASH_MULTIPLIER) * HASH_MULTIPLIER >> np.uint64(40)
+        seed = word_sum * HASH_MULTIPLIER >> np.uint64(32)
+        for candidate in range(candidate_count):
+            number, is_removed = allowed_words[forms[candidates[candidate]] + 1], True
+            if number:
+                row = word_rows[number - 1]
+                draw = (seed ^ np.uint64(number) * HASH_MULTIPLIER) * HASH_MULTIPLIER >> np.uint64(40)
                 rate = min(keep_rates[row, 0, buckets[0, text]], keep_rates[row, 1, buckets[1, text]])
-                is_removed[index] = draw / 2**24 >= rate
-            is_removed[index] = is_removed[index] | is_sparse
+                is_removed = draw / 2**24 >= rate
+            candidates[removed_count] = offsets[candidates[candidate]]
+            removed_count += is_removed
+        if notes[text, 0] >= 0 and removed_count < starts[text + 1] - starts[text]:
+            position = remove_words(content, text_start, end, candidates, removed_count, output, position)
+        sizes[text] = position - first_position
+    return position
