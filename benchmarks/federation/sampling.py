@@ -73,7 +73,8 @@ def read_thread_state(directory):
 
 
 def measure_flush(path):
-    with open(path, "ab", buffering=0) as file:
+    """Overwrite one block, as the audit log does in its preallocated file."""
+    with open(path, "r+b" if os.path.exists(path) else "wb", buffering=0) as file:
         start_time = time.monotonic()
         file.write(bytes(512))
         os.fdatasync(file.fileno())
