@@ -70,13 +70,13 @@ def encode_rows(parts: list[Array], origin: NDArray[np.int16], executor: Executo
     signatures = np.empty((row_count, SIGNATURE_WORD_COUNT), np.uint64)
 
     def encode_chunk(values: Array, chunk_start: int) -> None:
-        factors = FIXED_POINT_SCALE / _compute_norms(values)[:, None]
+        factors = FIXED_POINT_SCALE / _compute_norms(values)
         factors = factors.astype(np.float32) if factors.max() < np.finfo(np.float32).max else factors
         indices = np.arange(chunk_start, chunk_start + len(values))
         for start in range(0, len(values), _TILE_ROW_COUNT):
             tile = slice(start, min(start + _TILE_ROW_COUNT, len(values)))
             rows = slice(chunk_start + tile.start, chunk_start + tile.stop)
-            np.rint(values[tile] * factors[tile], out=embeddings[rows], casting="unsafe")
+            _fill_fixed_point_rows(values[tile], factors[tile], embeddings[rows])
             products = project_rows(_quantize_rows(embeddings, indices[tile], origin)[0])
             signatures[rows] = np.packbits(products < 0, axis=1).view(np.uint64)
 
@@ -109,6 +109,14 @@ def _quantize_rows(embeddings: Array, indices: Array, origin: Array) -> tuple[Ar
     scales, squared_norms = np.empty((2, len(indices)), np.float32)
     _fill_quantized_rows(embeddings, indices, origin, values, scales, squared_norms)
     return values, scales, squared_norms
+
+
+@njit(cache=True, nogil=True)
+def _fill_fixed_point_rows(values: Array, factors: Array, embeddings: Array) -> None:
+    for row in range(len(values)):
+        factor = factors[row]
+        for column in range(values.shape[1]):
+            embeddings[row, column] = np.int32(np.rint(values[row, column] * factor))
 
 
 @njit(cache=True, nogil=True, error_model="numpy")

@@ -24,11 +24,16 @@ class FeedbackCopies:
         # Both are by the key of `_compute_keys`. A part is a pair of evaluation indices and the search among them.
         self._parts: dict[int, list[tuple[Array, MissingQueries]]] = defaultdict(list)
         self._scanned_counts: dict[int, int] = defaultdict(int)
+        self._unrouted_count = 0
 
     def find_copies(self, queries: Array) -> Array:
         """Return those of `queries` whose only evaluation is the later of such a pair."""
+        evaluations = self._ledger.evaluations.values
+        if not evaluations["is_routed"][self._unrouted_count :].any():
+            self._unrouted_count = len(evaluations)
+            return queries[:0]
         indices = self._ledger.queries.values["last_evaluation"][queries]
-        pairs = self.find_pairs(indices[self._ledger.evaluations.values["previous"][indices] == NO_INDEX])
+        pairs = self.find_pairs(indices[evaluations["previous"][indices] == NO_INDEX])
         return np.asarray(pairs[0, pairs[0] > pairs[1]])
 
     def find_pairs(self, indices: Array) -> Array:

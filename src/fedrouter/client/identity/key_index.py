@@ -32,11 +32,17 @@ class KeyIndex:
         records["hash"], records["query"] = keys, queries
 
 
+def find_first_keys(keys: Array) -> NDArray[np.int32]:
+    """Return the position of the first occurrence of each of the integers `keys`."""
+    keys = np.ascontiguousarray(keys, np.uint64)
+    return _find_records(np.full(4 * len(keys) + 1, NO_INDEX, np.int32), keys, 0, keys)
+
+
 def create_key_filter(keys: Array) -> Callable[[Array], NDArray[np.bool_]]:
     """Return `np.isin` with the hashes `keys`. It sorts nothing, and any thread may call it."""
-    slots, keys = np.full(4 * len(keys) + 1024, NO_INDEX, np.int32), np.ascontiguousarray(keys)
+    slots, keys = np.full(4 * len(keys) + 1024, NO_INDEX, np.int32), np.ascontiguousarray(keys, np.uint64)
     _find_records(slots, keys, 0, keys[:0])
-    return lambda values: _find_records(slots, keys, len(keys), np.ascontiguousarray(values)) != NO_INDEX
+    return lambda values: _find_records(slots, keys, len(keys), np.ascontiguousarray(values, np.uint64)) != NO_INDEX
 
 
 @compile_inline

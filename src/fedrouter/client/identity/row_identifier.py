@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedrouter.client.identity.encoding import compute_signatures
-from fedrouter.client.identity.key_index import KeyIndex
+from fedrouter.client.identity.key_index import KeyIndex, find_first_keys
 from fedrouter.client.identity.key_table import MAX_DUPLICATE_DISTANCE, MAX_SAME_ID_DISTANCE, NEW_QUERY
 from fedrouter.client.identity.missing_queries import MAX_MISSING_DISTANCE, MissingQueries
 from fedrouter.client.identity.query_index import QueryIndex, find_earlier_rows
@@ -72,17 +72,11 @@ def count_shared_keys(keys: Array, contents: Array) -> int:
     Those have distant vectors, or on one model different texts and values. A copy with an edited text keeps its values.
     """
     words = contents["word"]
-    is_shared = np.bitwise_count(words ^ words[_find_first_rows(keys)]) > MAX_SAME_ID_DISTANCE // SIGNATURE_WORD_COUNT
+    is_shared = np.bitwise_count(words ^ words[find_first_keys(keys)]) > MAX_SAME_ID_DISTANCE // SIGNATURE_WORD_COUNT
     if len(rows := np.flatnonzero(contents["text"])):
-        own, first = contents[rows], contents[rows[_find_first_rows(extend_keys(keys[rows], contents["model"][rows]))]]
+        own, first = contents[rows], contents[rows[find_first_keys(extend_keys(keys[rows], contents["model"][rows]))]]
         is_shared[rows] |= (own["text"] != first["text"]) & (own["values"] != first["values"])
     return len(np.unique(keys[is_shared]))
-
-
-def _find_first_rows(keys: Array) -> NDArray[np.intp]:
-    """Return the position of the first occurrence of each of `keys`."""
-    _, positions, indices = np.unique(keys, return_index=True, return_inverse=True)
-    return positions[indices]
 
 
 def _hash_signatures(signatures: Array) -> Array:
@@ -148,7 +142,7 @@ class RowIdentifier:
         leaders = np.arange(len(signatures))
         for values, is_selected in ((keys, has_new_key), (digests, is_new_text)):
             rows = np.flatnonzero(is_selected)
-            firsts = rows[_find_first_rows(values[rows])]
+            firsts = rows[find_first_keys(values[rows])]
             is_follower = is_open[rows] & (firsts < rows)
             leaders[rows[is_follower]], is_open[rows[is_follower]] = firsts[is_follower], False
         is_doubtful = self._identify_open_rows(window, signatures, row_facts, is_open, queries, leaders)
@@ -156,7 +150,7 @@ class RowIdentifier:
         self._index.mark_present(queries)
         self._similar.record_rows(queries, row_facts)
         if len(rows := np.flatnonzero(is_new_text)):
-            rows = rows[_find_first_rows(digests[rows]) == np.arange(len(rows))]
+            rows = rows[find_first_keys(digests[rows]) == np.arange(len(rows))]
             self._texts.add_keys(digests[rows], queries[rows])
         if ledger.header.row_identity == "timestamp":
             self._declared.add_keys(keys[has_new_key], queries[has_new_key])
@@ -181,7 +175,7 @@ class RowIdentifier:
         rows, matches = rows[is_linked], matches[is_linked]
         queries[rows] = linked = key_queries[rows]
         distances = np.bitwise_count(signatures[rows] ^ ledger.signatures.values[linked]).sum(axis=1)
-        first_rows = _find_first_rows(np.where(digests[rows], digests[rows], _hash_signatures(signatures[rows])))
+        first_rows = find_first_keys(np.where(digests[rows], digests[rows], _hash_signatures(signatures[rows])))
         is_first = (matches == NO_INDEX) & (linked == linked[first_rows])
         has_own_vector[rows] = is_first | (distances <= MAX_MISSING_DISTANCE)
         self.needs_full_read |= bool(self._has_kept_row[linked[linked < len(self._has_kept_row)]].any())
@@ -226,7 +220,7 @@ class RowIdentifier:
             rows = rows[~is_same]
             queries[rows] = known_count + rows
             rows = rows[row_facts[rows] & HAS_TEXT == 0]
-            queries[rows] = known_count + rows[_find_first_rows(_hash_signatures(signatures[rows]))]
+            queries[rows] = known_count + rows[find_first_keys(_hash_signatures(signatures[rows]))]
         rows = np.flatnonzero(queries >= known_count)
         leaders[rows], queries[rows] = queries[rows] - known_count, NEW_QUERY
         return np.asarray(is_doubtful & (leaders == np.arange(len(leaders))))

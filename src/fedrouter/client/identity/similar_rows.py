@@ -9,8 +9,8 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from fedrouter.client.identity.key_index import create_key_filter, find_first_keys
 from fedrouter.client.identity.key_table import MAX_DUPLICATE_DISTANCE
-from fedrouter.client.ledger.cells import count_current_rows
 from fedrouter.client.ledger.corrections import compare_logged_values
 from fedrouter.client.ledger.state import DATED_BIT, NO_INDEX, GrowableArray, Ledger, WithholdReason, is_feedback_only
 from fedrouter.client.summarize.windows import Window
@@ -30,11 +30,16 @@ class Matches(NamedTuple):
     known_count: int
 
 
+def _find_members(values: Array, keys: Array) -> NDArray[np.bool_]:
+    """Return `np.isin(values, keys)` for integers, with a hash table of only `values`."""
+    return create_key_filter(keys[create_key_filter(values)(keys)])(values)
+
+
 def _compare_values(window: Window, signatures: Array, rows: Array, evaluations: Array) -> tuple[Array, Array]:
     """Return which `rows`, alone or with their repeats, have about the values of `evaluations`, and how many equal."""
     digests = 0 if window.text_digests is None else window.text_digests
     keys = extend_keys(np.where(digests, digests, signatures[:, 0] ^ signatures[:, 1]), window.model_indices)
-    labels, has_values = np.unique(keys, return_inverse=True)[1], ~np.isnan(window.quality)
+    labels, has_values = find_first_keys(keys), ~np.isnan(window.quality)
     counts, own, means = np.maximum(np.bincount(labels, has_values), 1), evaluations.copy(), evaluations.copy()
     for name, values in (("logged_quality", window.quality), ("logged_cost", window.cost.astype(np.float32))):
         own[name], means[name] = (
@@ -51,6 +56,7 @@ class SimilarRows:
 
     def __init__(self, ledger: Ledger, has_kept_row: NDArray[np.bool_], declared_keys: GrowableArray | None) -> None:
         self._ledger, self._facts, evaluations = ledger, GrowableArray(np.uint8), ledger.evaluations.values
+        self._row_counts, self._counted_row_count = GrowableArray(np.int32), 0
         self._facts.replace(IS_PRESENT * has_kept_row)
         self._facts.values[ledger.text_digests.values["query"]] |= HAS_TEXT
         self._facts.values[evaluations["query"][~is_feedback_only(evaluations)]] |= IS_LOGGED
@@ -95,7 +101,7 @@ class SimilarRows:
             return np.asarray(values)
 
         own_facts, facts = row_facts[rows], select_matched(self._facts.values, row_facts | IS_PRESENT)
-        facts[np.isin(queries, identified)] |= IS_PRESENT
+        facts[_find_members(queries, identified)] |= IS_PRESENT
         differences = signatures[rows] ^ select_matched(ledger.signatures.values, signatures)
         distances, has_same_id = np.bitwise_count(differences).sum(axis=1), self._compare_ids(window, matches)
         has_other_text, is_logged = own_facts & facts & HAS_TEXT > 0, own_facts & facts & IS_LOGGED > 0
@@ -135,9 +141,16 @@ class SimilarRows:
         is_matched[queries] = True
         records, new_rows = records[is_matched[records["query"]]], np.flatnonzero(is_matched[known_count:])
         pairs = extend_keys(records["hash"], records["query"]), extend_keys(id_hashes[new_rows], known_count + new_rows)
-        return np.asarray(
-            np.isin(extend_keys(id_hashes[rows], queries), np.concatenate(pairs)) & (id_hashes[rows] != 0)
-        )
+        is_known_pair = _find_members(extend_keys(id_hashes[rows], queries), np.concatenate(pairs))
+        return np.asarray(is_known_pair & (id_hashes[rows] != 0))
+
+    def _count_rows(self) -> Array:
+        """Return `count_current_rows`. A pass only appends rows, so this counts each of them once."""
+        ledger, counts = self._ledger, self._row_counts
+        rows, self._counted_row_count = ledger.rows.values[self._counted_row_count :], ledger.rows.count
+        counts.extend(ledger.evaluations.count - counts.count)[:] = 0
+        np.add.at(counts.values, rows["evaluation"][~np.isnan(rows["quality"])], np.int32(1))
+        return counts.values
 
     def _find_returns(
         self,
@@ -165,7 +178,7 @@ class SimilarRows:
         times_ms, is_text, row_counts = (
             window.timestamps_ms[rows[found]],
             has_other_text[found],
-            count_current_rows(ledger)[indices[found]],
+            self._count_rows()[indices[found]],
         )
         is_dated = (old["label_kinds"] & DATED_BIT > 0) & (times_ms >= 0)
         has_same_time, has_same_key = is_dated & (times_ms == old["time_ms"]), has_same_id[found]
@@ -181,11 +194,12 @@ class SimilarRows:
             has_same_key & (has_same_time | ~is_dated) & (row_counts == 0),
         )
         has_repeats[found] = (old["row_count"] > np.maximum(row_counts, 1)) & (~is_text | is_edit)
+        if not is_return.any():
+            return has_repeats
         pairs = extend_keys(queries.astype(np.uint64), models)
-        is_return &= ~np.isin(pairs, extend_keys(identified.astype(np.uint64), window.model_indices))
+        is_return &= ~_find_members(pairs, extend_keys(identified.astype(np.uint64), window.model_indices))
         returns = np.flatnonzero(is_return)
-        _, positions, indices = np.unique(pairs[returns], return_index=True, return_inverse=True)
-        firsts = returns[positions][indices]
+        firsts = returns[find_first_keys(pairs[returns])]
         has_first_vector = (signatures[rows[returns]] == signatures[rows[firsts]]).all(axis=1)
         is_return[returns] = (returns == firsts) | (has_first_vector & ~has_other_text[returns])
         return is_return | has_repeats

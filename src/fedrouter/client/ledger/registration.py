@@ -5,6 +5,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from fedrouter.client.identity.key_index import find_first_keys
 from fedrouter.client.ledger.state import (
     DATED_BIT,
     DELETED_BIT,
@@ -99,7 +100,7 @@ def select_candidates(
 ) -> Candidates:
     """`has_no_cluster` marks the known queries that were withheld from the start. This clears those it selects."""
     rows = np.flatnonzero(has_own_vector)
-    rows = rows if is_new.all() else rows[np.sort(np.unique(query_indices[rows], return_index=True)[1])]
+    rows = rows if is_new.all() else rows[find_first_keys(query_indices[rows]) == np.arange(len(rows))]
     rows = rows[ledger.queries.values["withhold_reasons"][query_indices[rows]] == 0]
     needs_cluster, known_rows = is_new.copy(), rows[query_indices[rows] < len(has_no_cluster)]
     needs_cluster[known_rows] = has_no_cluster[query_indices[known_rows]]
