@@ -10,6 +10,9 @@ from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.compilation import compile_inline, njit
 from fedrouter.numerics.hashing import HASH_MULTIPLIER
 
+# About 0.5% of other values pass the filter.
+_KEYS_PER_FILTER_WORD = 3
+
 
 class KeyIndex:
     """`records` has IDENTIFIER_DTYPE, and may grow between calls. A key belongs to the query of its first record."""
@@ -38,11 +41,58 @@ def find_first_keys(keys: Array) -> NDArray[np.int32]:
     return _find_records(np.full(4 * len(keys) + 1, NO_INDEX, np.int32), keys, 0, keys)
 
 
+class KeySet:
+    """A fixed set of integers, for scans in which few values are members. Any thread may search it."""
+
+    def __init__(self, keys: Array) -> None:
+        self._keys = keys = np.ascontiguousarray(keys, np.uint64)
+        self._slots = np.full(2 * len(keys) + 1024, NO_INDEX, np.int32)
+        _find_records(self._slots, keys, 0, keys[:0])
+        self._filter_words = np.zeros(len(keys) // _KEYS_PER_FILTER_WORD + 64, np.uint64)
+        _add_to_filter(self._filter_words, keys)
+
+    def find_members(self, values: Array) -> tuple[NDArray[np.intp], NDArray[np.int32]]:
+        """Return the positions of the members among `values`, and the position of the first key equal to each."""
+        values = np.ascontiguousarray(values, np.uint64)
+        positions = np.flatnonzero(_apply_filter(self._filter_words, values))
+        indices = _find_records(self._slots, self._keys, len(self._keys), values[positions])
+        return positions[indices != NO_INDEX], indices[indices != NO_INDEX]
+
+    def mark_members(self, values: Array) -> NDArray[np.bool_]:
+        """Return `np.isin(values, keys)`."""
+        is_member = np.zeros(len(values), np.bool_)
+        is_member[self.find_members(values)[0]] = True
+        return is_member
+
+
 def create_key_filter(keys: Array) -> Callable[[Array], NDArray[np.bool_]]:
-    """Return `np.isin` with the hashes `keys`. It sorts nothing, and any thread may call it."""
-    slots, keys = np.full(4 * len(keys) + 1024, NO_INDEX, np.int32), np.ascontiguousarray(keys, np.uint64)
-    _find_records(slots, keys, 0, keys[:0])
-    return lambda values: _find_records(slots, keys, len(keys), np.ascontiguousarray(values, np.uint64)) != NO_INDEX
+    return KeySet(keys).mark_members
+
+
+@compile_inline
+def _locate_key_bits(word_count: int, key: np.uint64) -> tuple[np.uint64, np.uint64]:
+    """Return the index of the Bloom filter's word for `key`, and the mask of its three bits."""
+    product, one = (key ^ (key >> np.uint64(32))) * HASH_MULTIPLIER, np.uint64(1)
+    mask = one << ((product >> np.uint64(26)) & np.uint64(63)) | one << ((product >> np.uint64(20)) & np.uint64(63))
+    mask |= one << ((product >> np.uint64(14)) & np.uint64(63))
+    return ((product >> np.uint64(32)) * np.uint64(word_count)) >> np.uint64(32), mask
+
+
+@njit(cache=True, nogil=True)
+def _add_to_filter(words: Array, keys: Array) -> None:
+    for position in range(len(keys)):
+        index, mask = _locate_key_bits(len(words), keys[position])
+        words[index] |= mask
+
+
+@njit(cache=True, nogil=True)
+def _apply_filter(words: Array, values: Array) -> NDArray[np.bool_]:
+    """The loop has no branch, so its cache misses overlap."""
+    is_candidate = np.empty(len(values), np.bool_)
+    for position in range(len(values)):
+        index, mask = _locate_key_bits(len(words), values[position])
+        is_candidate[position] = words[index] & mask == mask
+    return is_candidate
 
 
 @compile_inline

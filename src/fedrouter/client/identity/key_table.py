@@ -19,7 +19,7 @@ MAX_SAME_ID_DISTANCE = 64
 # In `query_indices`, for a row that is a new query whatever its signature matches.
 NEW_QUERY = -2
 # Bounds the work per row in a dense cloud of near-duplicates.
-_MAX_CHAIN_LENGTH = 8
+MAX_CHAIN_LENGTH = 8
 # A table entry is a 36-bit key, then the query's index plus one. Zero is an empty slot.
 _INDEX_BIT_COUNT = 28
 MAX_QUERY_COUNT = 2**_INDEX_BIT_COUNT - 1
@@ -57,7 +57,7 @@ def _insert_entry(table: Array, key: np.uint64, query: int) -> int:
     entry, slot, chain_length = key | np.uint64(query + 1), int(_compute_slot(len(table), key)), 0
     while table[slot] != 0:
         chain_length += (table[slot] & _KEY_MASK) == key
-        if table[slot] == entry or chain_length == _MAX_CHAIN_LENGTH:
+        if table[slot] == entry or chain_length == MAX_CHAIN_LENGTH:
             return 0
         slot = slot + 1 if slot + 1 < len(table) else 0
     table[slot] = entry
@@ -149,7 +149,7 @@ def _find_query(table: Array, known: Array, signatures: Array, keys: Array, row:
                 if not is_id:
                     oldest, chain_length = query if query < oldest else oldest, chain_length + 1
             slot = slot + 1 if slot + 1 < len(table) else 0
-        full_chain_count += chain_length >= _MAX_CHAIN_LENGTH
+        full_chain_count += chain_length >= MAX_CHAIN_LENGTH
     if match < MAX_QUERY_COUNT:
         return match
     # If every chain is full, no key could find this row again, and it shares each word with several queries.

@@ -13,11 +13,11 @@ from concurrent.futures import Executor
 import numpy as np
 from numpy.typing import NDArray
 
+from fedrouter.client.identity.key_index import KeySet
 from fedrouter.client.identity.signature_search import MIN_DISTANCE_RATIO, PartitionedSignatures, compute_distance
 from fedrouter.client.ledger.state import NO_INDEX, SIGNATURE_WORD_COUNT, Ledger
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.compilation import njit
-from fedrouter.numerics.hashing import HASH_MULTIPLIER
 
 # About cosine 0.99. The eight half words find every signature within 7 bits.
 MAX_MISSING_DISTANCE = 12
@@ -68,17 +68,16 @@ class MissingQueries:
 
     def create_neighbor_filter(self) -> Callable[[Array], NDArray[np.bool_]]:
         """Return a function that marks each signature which a search by words or half words for a query can find."""
-        shift = np.uint64(64 - max((16 * self._entries.size).bit_length(), 15))
-        half_words = self._entries >> _HALF_WORD_SIZE
-        bits = (
-            (half_words * np.uint64(len(half_words)) + np.arange(len(half_words), dtype=np.uint64)[:, None])
-            * HASH_MULTIPLIER
-        ) >> shift
-        key_filter = np.zeros(1 << (58 - int(shift)), np.uint64)
-        np.bitwise_or.at(key_filter, bits >> np.uint64(6), np.uint64(1) << (bits & np.uint64(63)))
-        return lambda signatures: _mark_neighbors(
-            key_filter, shift, self._entries, self._known, signatures, signatures.view(np.uint32)
-        )
+        entries, count = self._entries.ravel(), len(self._entries)
+        offsets = np.arange(count, dtype=np.uint64) << _HALF_WORD_SIZE
+        keys = ((self._entries >> _HALF_WORD_SIZE) | offsets[:, None]).ravel()
+        key_set = KeySet(keys)
+
+        def mark_neighbors(signatures: Array) -> NDArray[np.bool_]:
+            positions, starts = key_set.find_members((signatures.view(np.uint32) | offsets).ravel())
+            return _mark_neighbors(positions, starts, keys, entries, self._known, signatures)
+
+        return mark_neighbors
 
     def _match_reembedded_rows(self, signatures: NDArray[np.uint64]) -> Array:
         sample = signatures[:: -(-len(signatures) // _SAMPLE_SIZE)].copy()
@@ -123,24 +122,18 @@ def _update_matches(
 
 @njit(cache=True, nogil=True)
 def _mark_neighbors(
-    key_filter: Array, shift: np.uint64, entries: Array, known: Array, signatures: Array, half_words: Array
+    positions: Array, starts: Array, keys: Array, entries: Array, known: Array, signatures: Array
 ) -> NDArray[np.bool_]:
+    """The half words at `positions` in `signatures` are those of the runs of `keys` and `entries` from `starts` on."""
     is_neighbor, count = np.zeros(len(signatures), np.bool_), 2 * SIGNATURE_WORD_COUNT
-    for row in range(len(signatures)):
-        for index in range(count):
-            half_word = np.uint64(half_words[row, index])
-            bit = ((half_word * np.uint64(count) + np.uint64(index)) * HASH_MULTIPLIER) >> shift
-            if not (key_filter[bit >> np.uint64(6)] >> (bit & np.uint64(63))) & np.uint64(1):
-                continue
-            key = half_word << _HALF_WORD_SIZE
-            position = start = int(np.searchsorted(entries[index], key))
-            while position < entries.shape[1] and not (
-                is_neighbor[row] or (entries[index, position] ^ key) >> _HALF_WORD_SIZE
-            ):
-                query, position = int(np.int64(entries[index, position] ^ key)), position + 1
-                is_neighbor[row] = (
-                    compute_distance(known, query, signatures, row) <= MAX_MISSING_DISTANCE
-                    or known[query, index // 2] == signatures[row, index // 2]
-                    or position - start > _MAX_FILTERED_COUNT
-                )
+    for match in range(len(positions)):
+        row, word = positions[match] // count, positions[match] % count // 2
+        position = start = np.int64(starts[match])
+        while not is_neighbor[row] and position < len(keys) and keys[position] == keys[start]:
+            query, position = int(np.uint32(entries[position])), position + 1
+            is_neighbor[row] = (
+                compute_distance(known, query, signatures, row) <= MAX_MISSING_DISTANCE
+                or known[query, word] == signatures[row, word]
+                or position - start > _MAX_FILTERED_COUNT
+            )
     return is_neighbor

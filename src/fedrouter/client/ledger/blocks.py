@@ -138,7 +138,7 @@ class StoredArrays:
         end = len(content) - len(content) % size * (len(content) % size <= _MAX_TAIL_SIZE)
         digests = _map_threads(lambda start: self._write_block(content[start : start + size]), range(0, end, size))
         self.layout.block_digests[name] = self.layout.block_digests.get(name, [])[: count // length] + digests
-        self.layout.entry_counts[name], self.tails[name] = count + len(values), content[end:]
+        self.layout.entry_counts[name], self.tails[name] = count + len(values), content[end:].copy()
 
 
 def _get_entry_size(template: Array) -> int:

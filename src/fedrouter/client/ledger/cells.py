@@ -96,7 +96,7 @@ class CellCutter:
     """Freezes the releasable evaluations that are in no cell.
 
     `center_scores` are from `Predictor.compute_center_scores`. Without them, no routed cell is pooled or has offsets.
-    `compute_task_scores` is that of the same Predictor.
+    `compute_task_scores` is that of the same Predictor. If the pass `ends_first_log`, its earlier steps do not count.
     """
 
     def __init__(
@@ -107,13 +107,15 @@ class CellCutter:
         min_time_ms: int,
         center_scores: Array | None,
         compute_task_scores: Callable[[Array, Array, Array], Array] | None = None,
+        ends_first_log: bool = False,
     ) -> None:
         self._compute_task_scores = compute_task_scores
         self._ledger, self._values, self._center_scores = ledger, values, center_scores
         self._min_size, self._min_time_ms = min_size, min_time_ms
         self._is_unrouted_poolable = np.ones(len(ledger.header.models), np.bool_)
         absent_count = np.count_nonzero(values.row_counts == 0) + ledger.totals.unloaded_counts["absent_evaluations"]
-        if absent_count <= _MAX_ABSENT_SHARE * (len(values.row_counts) + ledger.totals.unloaded_counts["evaluations"]):
+        evaluation_count = len(values.row_counts) + ledger.totals.unloaded_counts["evaluations"]
+        if absent_count <= _MAX_ABSENT_SHARE * evaluation_count and not ends_first_log:
             cells, self._is_unrouted_poolable[ledger.totals.header.unrouted_models] = ledger.cells.values, False
             self._is_unrouted_poolable[cells["model"][~has_flag(cells, SumFlag.ROUTED)]] = False
         self._has_text = np.bincount(ledger.text_digests.values["query"], minlength=ledger.queries.count) > 0

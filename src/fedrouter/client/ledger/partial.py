@@ -48,6 +48,7 @@ class PartialLedger(Ledger):
 
     def __init__(self, header: LedgerHeader, totals_header: TotalsHeader, stored: StoredArrays) -> None:
         super().__init__(header)
+        self.max_record_count = MAX_RECORD_COUNT
         self.stored, self.loaded, self._indices, self.is_stored = stored, dict[str, Array](), dict[str, Array](), True
         for name in _SMALL_NAMES:
             getattr(self, name).replace(stored.read_array(name, self._get_template(name)))
@@ -111,11 +112,16 @@ class PartialLedger(Ledger):
         """Find the evaluations, rows and identifiers of the loaded queries."""
         indices, is_loaded = self._indices, self._mark_indices("queries", self._indices["queries"])
         indices["evaluations"], links = _INDICES, self.loaded["queries"]["last_evaluation"]
+        parts = [self._get_template("evaluations")]
         while len(links := np.setdiff1d(links[links != NO_INDEX], indices["evaluations"])):
             found_indices, evaluations = self._select_entries(
                 "evaluations", lambda part: is_loaded[part["query"]], links
             )
-            indices["evaluations"], links = np.union1d(indices["evaluations"], found_indices), evaluations["previous"]
+            indices["evaluations"], links = np.append(indices["evaluations"], found_indices), evaluations["previous"]
+            parts.append(evaluations)
+        indices["evaluations"], positions = np.unique(indices["evaluations"], return_index=True)
+        self.loaded["evaluations"] = np.concatenate(parts)[positions]
+        self._apply_patches("evaluations", indices["evaluations"], self.loaded["evaluations"])
         for name in IDENTIFIER_NAMES:
             indices[name], self.loaded[name] = self._select_entries(name, lambda part: is_loaded[part["query"]])
         is_evaluation_loaded = self._mark_indices("evaluations", indices["evaluations"])
@@ -226,13 +232,15 @@ class PartialLedger(Ledger):
         return self.stored.select_entries(name, template, lambda _, part: np.flatnonzero(select(part)), indices)
 
     def _read_records(self, name: str, indices: Array) -> Array:
-        records = self.stored.read_entries(name, self._get_template(name), indices)
-        patch_indices, patches = _read_patches(self.stored, name, records, indices)
-        records[indices.searchsorted(patch_indices)] = patches
+        self._apply_patches(name, indices, records := self.stored.read_entries(name, self._get_template(name), indices))
         return records
 
+    def _apply_patches(self, name: str, indices: Array, records: Array) -> None:
+        patch_indices, patches = _read_patches(self.stored, name, records, indices)
+        records[indices.searchsorted(patch_indices)] = patches
+
     def _check_size(self, count: int) -> None:
-        if count > MAX_RECORD_COUNT:
+        if count > self.max_record_count:
             self.require_all_records(f"record_count={count} records are affected")
 
 

@@ -36,6 +36,7 @@ from fedrouter.client.ledger.migration import (
 )
 from fedrouter.client.ledger.partial import PartialLedger, read_whole_ledger, write_whole_ledger
 from fedrouter.client.ledger.state import Ledger, LedgerHeader, PartialLedgerError, TotalsHeader
+from fedrouter.client.ledger.steps import FirstLedger
 from fedrouter.errors import InvalidSummaryError, LedgerError, RetryLaterError
 from fedrouter.formats.container import ContainerFormat
 from fedrouter.formats.credentials import Credentials
@@ -112,7 +113,7 @@ class LedgerStore:
         self._restrictions_path = self.directory / "restrictions.json"
         self._block_directory = self.directory / "blocks"
         self._upload_directory = self.directory / "uploads"
-        self.is_shared = bool(store_url)
+        self.is_shared, self._has_uncommitted_blocks = bool(store_url), False
         # Those of a shared store, with which a firm's first ledger starts.
         self.first_erasures: list[ErasureEntry] = []
         self._copy: LedgerCopy | None = None
@@ -138,7 +139,11 @@ class LedgerStore:
                 ) from None
             with self._copy.synchronize() if self._copy else nullcontext():
                 self._update_directory()
-                yield
+                try:
+                    yield
+                finally:
+                    if self._has_uncommitted_blocks:
+                        self._delete_uncommitted_blocks()
 
     def fetch_ledger(self) -> None:
         """Bring the directory up to date with a shared store, for a caller that reads it without the lock."""
@@ -193,18 +198,41 @@ class LedgerStore:
 
     def run_pass(self, function: Callable[[Ledger], ResultT]) -> tuple[Ledger, ResultT]:
         """Call `function` with a partial ledger, or else with the whole one. Return that ledger and the result."""
-        manifest, tails = self._load_manifest() if self._has_ledger() else (None, {})
-        if manifest and manifest.totals:
-            digests, count = sorted(manifest.list_block_digests()), _SCRUBBED_SIZE // manifest.block_size
-            for digest in np.roll(digests, -count * manifest.header.sequence)[:count].tolist():
-                self._read_block(digest, None)
+        if ledger := self._open_bounded_ledger():
             try:
-                ledger = PartialLedger(manifest.header, manifest.totals, self._open_arrays(manifest, tails))
                 return ledger, function(ledger)
             except PartialLedgerError as error:
                 logger.info("whole_ledger_loaded", extra={"reason": str(error)})
                 del ledger
         return (whole_ledger := self.load_ledger()), function(whole_ledger)
+
+    def _open_bounded_ledger(self) -> FirstLedger | PartialLedger | None:
+        """Return a ledger that need not hold all records in memory, if the stored one allows that."""
+        if not self._has_ledger():
+            return FirstLedger(self._create_first_header(), self._start_steps)
+        manifest, tails = self._load_manifest()
+        if manifest.format_version == _FORMAT.format_version and not any(manifest.entry_counts.values()):
+            return FirstLedger(manifest.header, self._start_steps)
+        if not manifest.totals:
+            return None
+        digests, count = sorted(manifest.list_block_digests()), _SCRUBBED_SIZE // manifest.block_size
+        for digest in np.roll(digests, -count * manifest.header.sequence)[:count].tolist():
+            self._read_block(digest, None)
+        return PartialLedger(manifest.header, manifest.totals, self._open_arrays(manifest, tails))
+
+    def _start_steps(self) -> StoredArrays:
+        """Return empty arrays, after freeing the space of a run that was killed between its steps."""
+        self._delete_uncommitted_blocks()
+        self._has_uncommitted_blocks = True
+        return self._create_arrays()
+
+    def _delete_uncommitted_blocks(self) -> None:
+        digests = self._load_manifest()[0].list_block_digests() if self._has_ledger() else set()
+        self._delete_block_files(self._list_block_files() - digests)
+        self._has_uncommitted_blocks = False
+
+    def _create_arrays(self, rewrite_blocks: bool = False) -> StoredArrays:
+        return self._open_arrays(BlockLayout(block_size=BLOCK_SIZE, block_digests={}), {}, rewrite_blocks)
 
     @contextmanager
     def update_ledger(self) -> Iterator[Ledger]:
@@ -219,12 +247,13 @@ class LedgerStore:
     def save_ledger(self, ledger: Ledger, *, rewrite_blocks: bool = False) -> None:
         """Commit `ledger`. `rewrite_blocks` distrusts the existing blocks, which no load has verified."""
         create_private_directory(self._block_directory)
+        if isinstance(ledger, FirstLedger):
+            ledger = ledger.part or ledger
         if isinstance(ledger, PartialLedger):
             ledger.write_changes()
             stored = ledger.stored
         else:
-            stored = self._open_arrays(BlockLayout(block_size=BLOCK_SIZE, block_digests={}), {}, rewrite_blocks)
-            write_whole_ledger(ledger, stored)
+            write_whole_ledger(ledger, stored := self._create_arrays(rewrite_blocks))
         if stored.layout.list_block_digests():
             # A killed run may have renamed a reused block without syncing the directory.
             sync_directory(self._block_directory)

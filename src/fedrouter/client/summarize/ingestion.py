@@ -29,12 +29,12 @@ from fedrouter.client.ledger.registration import (
     select_candidates,
 )
 from fedrouter.client.ledger.state import NO_INDEX, GrowableArray, Ledger, WithholdReason
-from fedrouter.client.log_source import FileLogSource, LogBatch, LogSource
+from fedrouter.client.log_source import FileLogSource, LogSource
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.client.summarize.clusters import ClusterSet, create_proposal
 from fedrouter.client.summarize.predictions import Predictor
 from fedrouter.client.summarize.segments import LogRead
-from fedrouter.client.summarize.windows import Window, read_windows
+from fedrouter.client.summarize.windows import Window
 from fedrouter.client.vocabulary.stored_vectors import apply_word_list
 from fedrouter.embedders.text_digest import find_erased_digests
 from fedrouter.formats.erasure_log import ErasedSet
@@ -85,7 +85,7 @@ def ingest_log(
         row_count += count
         if needs_full_read:
             ledger.header.segments = []
-        elif not log_read.listing.has_replaced_file():
+        elif not (log_read.is_complete and log_read.listing.has_replaced_file()):
             break
         log_read = None
     record_logged_values(ledger)
@@ -103,24 +103,34 @@ def _ingest_changed_segments(
     withhold_queries: bool,
 ) -> tuple[int, bool]:
     log_read.drop_departed_rows(ledger)
-    row_count_estimate = None if isinstance(ledger, PartialLedger) else source.estimate_row_count()
-    thread_count = settings.get_thread_count()
+    kept_row_count, thread_count = ledger.rows.count, settings.get_thread_count()
+    is_later_round = isinstance(ledger, PartialLedger) and not log_read.finished_row_count
+    row_count_estimate = None if is_later_round else source.estimate_row_count()
+    # The ledger has loaded only some rows of the earlier steps.
+    unloaded_row_count = max(log_read.finished_row_count - kept_row_count, 0)
+    expected_row_count = row_count_estimate or 0
+    if isinstance(ledger, PartialLedger):
+        expected_row_count = kept_row_count + log_read.pending_row_count
+    elif log_read.max_row_count:
+        expected_row_count = min(expected_row_count, log_read.max_row_count)
+    # The rows of a first log are of unknown age.
+    is_first_log = bool(log_read.finished_row_count) or not ledger.evaluations.count
+    period = INITIAL_PERIOD if is_first_log or not predictor else predictor.table_version
     with (
         _get_thread_pool_controller().limit(limits=1, user_api="blas"),
         ThreadPoolExecutor(thread_count, "client-fit") as executor,
     ):
         fit_executor = executor if thread_count > 1 else None
         ingestion = _Ingestion(
-            ledger, settings, now_ms, row_count_estimate or 0, fit_executor, predictor, withhold_queries
+            ledger, settings, now_ms, period, expected_row_count, fit_executor, predictor, withhold_queries
         )
-        kept_row_count = ledger.rows.count
-        windows = ingestion.read_windows(log_read.batches)
+        windows = ingestion.set_origin(log_read.windows)
         with closing(map_ordered_tasks(ingestion.add_window, windows, len(_SECTIONS), thread_count)) as row_counts:
             for window_index, row_count in enumerate(row_counts):
                 if window_index % _TRIM_WINDOW_COUNT == _TRIM_WINDOW_COUNT // 2 and _trim_heap:
                     _trim_heap(0)
                 if settings.report_progress:
-                    settings.report_progress(row_count, row_count_estimate)
+                    settings.report_progress(unloaded_row_count + row_count, row_count_estimate)
         needs_full_read = ingestion.finish_pass()
     log_read.finish(ledger)
     for index, row in source.get_cut_rows() if isinstance(source, FileLogSource) else ():
@@ -159,6 +169,7 @@ class _Ingestion:
         ledger: Ledger,
         settings: ReleaseSettings,
         now_ms: int,
+        period: int,
         total_row_count: int,
         executor: Executor | None,
         predictor: Predictor | None,
@@ -166,10 +177,7 @@ class _Ingestion:
     ) -> None:
         self._ledger, self._now_ms = ledger, now_ms
         self._withhold_queries, self._executor = withhold_queries, executor
-        self._predictor = predictor
-        # The rows of a first log are of unknown age.
-        self._period = predictor.table_version if predictor and ledger.evaluations.count else INITIAL_PERIOD
-        self._dimension = ledger.group_means.buffer.shape[1]
+        self._predictor, self._period = predictor, period
         min_time_seconds = settings.get_min_time_ms(now_ms) // 1000
         is_missing = ~find_present_queries(ledger)
         self._has_kept_row = ~is_missing
@@ -196,8 +204,8 @@ class _Ingestion:
         is_expired = ledger.queries.values["time_seconds"][waiting] < min_time_seconds
         ledger.drop_waiting_queries(is_missing[waiting] | is_expired)
 
-    def read_windows(self, batches: Iterator[LogBatch]) -> Iterator[Window]:
-        for window in read_windows(batches, self._dimension):
+    def set_origin(self, windows: Iterator[Window]) -> Iterator[Window]:
+        for window in windows:
             if not self._ledger.origin.count:
                 self._ledger.origin.replace(compute_origin(window.embedding_parts))
             yield window
@@ -206,7 +214,8 @@ class _Ingestion:
         """Return the number of rows in the ledger up to this window's last."""
         ledger = self._ledger
         # Every later window waits for the first, which in most later rounds is the only one.
-        rows = encode_rows(window.embedding_parts, ledger.origin.values, self._executor if ticket.is_first else None)
+        executor = self._executor if ticket.is_first else None
+        rows = window.encoded_rows or encode_rows(window.embedding_parts, ledger.origin.values, executor)
         window.embedding_parts.clear()
         with ticket.enter_section(_REGISTERING):
             if ledger.queries.count + len(window.cost) > len(ledger.queries.buffer):

@@ -1,5 +1,6 @@
 """Reads the segments of a log that changed since the ledger's latest pass."""
 
+import math
 import secrets
 from collections import Counter
 from collections.abc import Iterator, Sequence
@@ -8,6 +9,7 @@ import numpy as np
 
 from fedrouter.client.ledger.state import Ledger, LedgerHeader
 from fedrouter.client.log_source import (
+    NOT_ROUTED,
     ExcludedQueries,
     LogBatch,
     LogSource,
@@ -16,11 +18,15 @@ from fedrouter.client.log_source import (
     set_model_pool,
 )
 from fedrouter.client.segments import SegmentListing
+from fedrouter.client.summarize.windows import Window, get_window_row_count, read_windows
 from fedrouter.formats.federation import EmbeddingSpace, ModelSpec
 
 
 class LogRead:
-    """One read of `source`. Call `drop_departed_rows`, append a row for each one of `batches`, and call `finish`."""
+    """One read of `source`. Call `drop_departed_rows`, append a row for each one of `windows`, and call `finish`.
+
+    After `start_step`, `windows` ends early, and these calls repeat until the read `is_complete`.
+    """
 
     def __init__(self, header: LedgerHeader, source: LogSource, pool: Sequence[ModelSpec], next_id: int = 0) -> None:
         assert header.embedding_space is not None
@@ -31,7 +37,34 @@ class LogRead:
         self._row_counts: Counter[int] = Counter()
         # Those of the segments that are read, for a partial ledger.
         self.excluded_queries: list[ExcludedQueries] | None = None
-        self.batches = self._read_batches(source, header.models, header.embedding_space)
+        dimension, batches = (
+            header.embedding_space.dimension,
+            self._read_batches(source, header.models, header.embedding_space),
+        )
+        self._source_windows, self._window_row_count = read_windows(batches, dimension), get_window_row_count(dimension)
+        self._next_window: Window | None = None
+        self.finished_row_count = self._yielded_row_count = 0
+        self.is_complete = self.has_routed_row = False
+        self.start_step(None)
+
+    def start_step(self, max_row_count: int | None) -> None:
+        """Let `windows` yield the next `max_row_count` rows, rounded up to whole windows, and a shorter last one."""
+        self.max_row_count, self.windows = max_row_count, self._read_step(max_row_count or math.inf)
+
+    @property
+    def pending_row_count(self) -> int:
+        """The number of rows that `windows` has yielded since `finish`."""
+        return self._yielded_row_count - self.finished_row_count
+
+    def _read_step(self, max_row_count: float) -> Iterator[Window]:
+        while window := self._next_window or next(self._source_windows, None):
+            if self.pending_row_count >= max_row_count and len(window.cost) == self._window_row_count:
+                self._next_window = window
+                return
+            self._next_window, self._yielded_row_count = None, self._yielded_row_count + len(window.cost)
+            self.has_routed_row |= bool((window.table_versions != NOT_ROUTED).any())
+            yield window
+        self.is_complete = True
 
     def _read_batches(self, source: LogSource, models: Sequence[str], space: EmbeddingSpace) -> Iterator[LogBatch]:
         if isinstance(source, SegmentedLogSource):
@@ -43,15 +76,17 @@ class LogRead:
             yield batch
 
     def drop_departed_rows(self, ledger: Ledger) -> None:
-        continued = (record for record in self.changes.unread.values() if record.size)
+        continued = (record for record in self.changes.unread.values() if record.size or self.finished_row_count)
         kept_ids = [record.segment_id for record in (*self.changes.unchanged, *continued)]
         if not (is_kept := np.isin(ledger.rows.values["segment"], kept_ids)).all():
             ledger.rows.replace(ledger.rows.values[is_kept])
 
     def finish(self, ledger: Ledger) -> None:
-        segment_ids = np.repeat(list(self._row_counts), list(self._row_counts.values()))
+        bounds = np.cumsum([0, *self._row_counts.values()]).clip(self.finished_row_count, self._yielded_row_count)
+        segment_ids, unread = np.repeat(list(self._row_counts), np.diff(bounds)), self.changes.unread
         ledger.rows.values["segment"][ledger.rows.count - len(segment_ids) :] = segment_ids
-        ledger.header.segments = self.changes.unchanged + self.listing.complete_records(self.changes.unread)
+        records = self.listing.complete_records(unread) if self.is_complete else list(unread.values())
+        ledger.header.segments, self.finished_row_count = self.changes.unchanged + records, self._yielded_row_count
 
 
 def is_log_unchanged(header: LedgerHeader, source: LogSource, pool: Sequence[ModelSpec], space: EmbeddingSpace) -> bool:

@@ -2,6 +2,7 @@
 
 import logging
 import os
+from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import replace
 from pathlib import Path
@@ -51,6 +52,7 @@ from fedrouter.client.ledger.retirement import (
     count_absent_passes,
 )
 from fedrouter.client.ledger.state import EDITED_BIT, NO_INDEX, Ledger, WithholdReason, count_floor_members
+from fedrouter.client.ledger.steps import FirstLedger
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.ledger.token_sums import mark_shared_queries, round_shared_costs
 from fedrouter.client.log_source import (
@@ -68,10 +70,12 @@ from fedrouter.client.summarize.release import sum_live_evidence
 from fedrouter.client.summarize.segments import LogRead
 from fedrouter.client.summarize.space_change import follow_embedding_space, get_text_embedder
 from fedrouter.client.summarize.totals import (
+    FIRST_STEP_ROW_COUNT,
     check_settled_records,
     complete_totals,
     hash_conditions,
     load_affected_records,
+    load_step_records,
     settle_records,
 )
 from fedrouter.client.summarize.withheld import WAITING_CAUSE
@@ -299,7 +303,6 @@ def create_summary(
     verify_price_factors(ledger, pool)
     merge_released_sums(ledger, settings)
     now_ms, discarded_periods = now_ms or get_time_ms(), periods.discarded_ranges
-    predictor = Predictor(table, ledger) if table and table.header.embedding_space == embedding_space else None
     declare_row_identity(ledger, get_row_identity(source, settings))
     exclusion_kinds = source.get_exclusion_kinds() if isinstance(source, DescribedLogSource) else {}
     retired_models = sorted(set(ledger.header.models) - {model.name for model in pool})
@@ -310,47 +313,68 @@ def create_summary(
     min_time_ms, log_read = settings.get_min_time_ms(now_ms), None
     if isinstance(ledger, PartialLedger):
         log_read = load_affected_records(ledger, source, pool, conditions, min_time_ms)
+    elif isinstance(ledger, FirstLedger) and not ledger.queries.count:
+        (log_read := LogRead(ledger.header, source, pool)).start_step(FIRST_STEP_ROW_COUNT)
+    # Every step of a first log has these sizes, so none of its rows counts as an earlier one.
     sizes = get_ledger_sizes(ledger)
-    read_row_count = _ingest_with_exclusions(ledger, source, pool, settings, now_ms, predictor, log_read)
-    if isinstance(source, FileLogSource) and (common_words := source.get_common_words()) is not None:
-        ledger.header.common_words = common_words
-    withhold_cut_queries(ledger, source)
-    withdraw_unembedded_queries(ledger, source)
-    if ledger.evaluations.values["is_routed"].any():
-        # These match only the values that this pass has changed. Their groups hold enough other queries.
-        copies = FeedbackCopies(ledger).find_copies(np.arange(sizes.query_count, ledger.queries.count))
-        ledger.withhold_queries(copies, WithholdReason.DUPLICATE)
-    assign_periods(
-        ledger, sizes.evaluation_count, periods._replace(table_version=table.header.version) if table else periods
-    )
-    move_renamed_cells(ledger, sizes.evaluation_count)
-    if hold_new_queries(ledger, sizes):
-        ingest_log(ledger, source, pool, settings, now_ms, predictor=predictor)
-    required_kinds = [kind for kind, is_required in exclusion_kinds.items() if is_required]
-    coverage, groups, cells, has_small_sums = _freeze_evidence(
-        ledger, pool, settings, min_time_ms, required_kinds, predictor, discarded_periods
-    )
-    if isinstance(ledger, PartialLedger):
-        check_settled_records(ledger)
 
-    paid_shares = source.get_paid_shares() if isinstance(source, DescribedLogSource) else {}
-    summary, totals = sum_live_evidence(
-        ledger, groups.is_live, cells, pool, table.header if table else None, coverage.is_discarded, tasks, paid_shares
-    )
-    counts, withheld_counts = settle_records(ledger, totals, coverage, groups, cells, summary.models)
-    has_expired_sums = groups.is_expired.any() or cells.is_expired.any()
-    # The next pass may change these sums although the log stays the same.
-    if (
-        has_small_sums
-        or (cells.is_expired & ~totals.is_cell_settled).any()
-        or (has_expired_sums and settings.expired_round_count is not None)
-        or has_excluded_sums(ledger, get_excluded_hashes(source))
-    ):
-        ledger.require_all_records("the sums are not settled")
-    elif ledger.is_stored:
-        totals.header.conditions = conditions
-        complete_totals(ledger, totals, coverage, bool(has_expired_sums), pool, min_time_ms)
-        ledger.next_totals = totals
+    def run_step(ledger: Ledger) -> tuple[int, Summary, Counter[str], dict[str, int]]:
+        predictor = Predictor(table, ledger) if table and table.header.embedding_space == embedding_space else None
+        read_row_count = _ingest_with_exclusions(ledger, source, pool, settings, now_ms, predictor, log_read)
+        if isinstance(source, FileLogSource) and (common_words := source.get_common_words()) is not None:
+            ledger.header.common_words = common_words
+        withhold_cut_queries(ledger, source)
+        withdraw_unembedded_queries(ledger, source)
+        if ledger.evaluations.values["is_routed"].any():
+            # These match only the values that this pass has changed. Their groups hold enough other queries.
+            copies = FeedbackCopies(ledger).find_copies(np.arange(sizes.query_count, ledger.queries.count))
+            ledger.withhold_queries(copies, WithholdReason.DUPLICATE)
+        assign_periods(
+            ledger, sizes.evaluation_count, periods._replace(table_version=table.header.version) if table else periods
+        )
+        move_renamed_cells(ledger, sizes.evaluation_count)
+        if hold_new_queries(ledger, sizes):
+            ingest_log(ledger, source, pool, settings, now_ms, predictor=predictor)
+        required_kinds = [kind for kind, is_required in exclusion_kinds.items() if is_required]
+        ends_first_log = bool(log_read and log_read.is_complete and not sizes.evaluation_count)
+        coverage, groups, cells, has_small_sums = _freeze_evidence(
+            ledger, pool, settings, min_time_ms, required_kinds, predictor, discarded_periods, ends_first_log
+        )
+        if isinstance(ledger, PartialLedger):
+            check_settled_records(ledger)
+
+        paid_shares = source.get_paid_shares() if isinstance(source, DescribedLogSource) else {}
+        summary, totals = sum_live_evidence(
+            ledger,
+            groups.is_live,
+            cells,
+            pool,
+            table.header if table else None,
+            coverage.is_discarded,
+            tasks,
+            paid_shares,
+        )
+        counts, withheld_counts = settle_records(ledger, totals, coverage, groups, cells, summary.models)
+        has_expired_sums = groups.is_expired.any() or cells.is_expired.any()
+        # The next pass may change these sums although the log stays the same.
+        if (
+            has_small_sums
+            or (cells.is_expired & ~totals.is_cell_settled).any()
+            or (has_expired_sums and settings.expired_round_count is not None)
+            or has_excluded_sums(ledger, get_excluded_hashes(source))
+        ):
+            ledger.require_all_records("the sums are not settled")
+        elif ledger.is_stored:
+            totals.header.conditions = conditions
+            complete_totals(ledger, totals, coverage, bool(has_expired_sums), pool, min_time_ms)
+            ledger.next_totals = totals
+        return read_row_count, summary, counts, withheld_counts
+
+    read_row_count, summary, counts, withheld_counts = run_step(ledger)
+    while isinstance(ledger, FirstLedger) and log_read and not log_read.is_complete:
+        load_step_records(part := ledger.start_step(), source, log_read)
+        step_row_count, summary, counts, withheld_counts = run_step(part)
+        read_row_count += step_row_count
     entries, waiting_count = summary.list_entries(), withheld_counts.pop(WAITING_CAUSE, 0)
     skipped_rows = source.report.describe_problems() if hasattr(source, "report") else ""
     if not (len(entries) and counts["rows"]):
@@ -418,6 +442,7 @@ def _freeze_evidence(
     required_kinds: Sequence[IdentifierKind],
     predictor: Predictor | None,
     discarded_periods: Sequence[tuple[int, int]],
+    ends_first_log: bool,
 ) -> tuple[LogCoverage, Liveness, Liveness, bool]:
     """Correct and freeze cells. Return the log's coverage, the groups and cells that may be released, and whether
     others are withheld only for being below a raised floor.
@@ -447,6 +472,7 @@ def _freeze_evidence(
         min_time_ms,
         center_scores,
         predictor.compute_task_scores if predictor else None,
+        ends_first_log,
     )
     members = cutter.select_waiting_evaluations()
     bases = CostBases(ledger, pool, values, members[~is_discarded[members]])

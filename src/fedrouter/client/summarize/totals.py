@@ -4,17 +4,12 @@ A pass over a partial ledger gives the result of one over the whole ledger, or r
 """
 
 from collections import Counter
-from collections.abc import Callable, Iterator, Sequence
-from functools import partial
+from collections.abc import Sequence
 
 import msgspec
 import numpy as np
 import xxhash
 
-from fedrouter.client.identity.encoding import compute_signatures
-from fedrouter.client.identity.key_index import create_key_filter
-from fedrouter.client.identity.missing_queries import MissingQueries
-from fedrouter.client.identity.row_identifier import key_text_digests
 from fedrouter.client.identity.suspected_duplicates import list_witnesses
 from fedrouter.client.ledger.partial import PartialLedger, find_changed_records
 from fedrouter.client.ledger.price_spans import list_paid_prices
@@ -28,16 +23,21 @@ from fedrouter.client.ledger.state import (
     Ledger,
     Totals,
 )
-from fedrouter.client.log_source import DescribedLogSource, LogBatch, LogSource
+from fedrouter.client.log_source import LogSource
+from fedrouter.client.summarize.related_queries import (
+    MAX_BUFFERED_VALUE_COUNT,
+    buffer_windows,
+    find_related_queries,
+    find_step_queries,
+)
 from fedrouter.client.summarize.segments import LogRead
-from fedrouter.client.summarize.windows import read_windows
 from fedrouter.client.summarize.withheld import count_unsent_evaluations
 from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.period_sums import SumFlag, has_flag
 from fedrouter.numerics.arrays import Array
 
-# The new rows of a partial pass are in memory at once.
-_MAX_EMBEDDING_SIZE = 512 << 20
+# The rows of a first log that one pass over the whole ledger takes, and those of each further step.
+FIRST_STEP_ROW_COUNT, STEP_ROW_COUNT = 1 << 21, 1 << 20
 # A pass over the whole ledger deletes the rows of departed segments.
 _MAX_DROPPED_ROW_SHARE, _MAX_DROPPED_SEGMENT_COUNT = 0.25, 4096
 
@@ -74,56 +74,22 @@ def load_affected_records(
     if has_many_rows or len(header.dropped_segment_ids) > _MAX_DROPPED_SEGMENT_COUNT:
         ledger.require_all_records("the rows of departed segments must be deleted")
     log_read = LogRead(ledger.header, source, pool, max(header.dropped_segment_ids, default=-1) + 1)
-    queries = ledger.find_departed_queries(log_read.changes.departed_ids)
-    batches, size = [], 0
-    for batch in log_read.batches:
-        batches.append(batch)
-        if (size := size + batch.embeddings.nbytes) > _MAX_EMBEDDING_SIZE:
-            ledger.require_all_records("the log has many new rows")
-    ledger.load_queries(np.concatenate([queries, *_find_related_queries(ledger, batches, source, log_read)]))
-    ledger.totals.unloaded_counts = Counter(header.counts) - count_records(ledger)
-    log_read.batches = (batches.pop(0) for _ in range(len(batches)))
+    departed_queries = ledger.find_departed_queries(log_read.changes.departed_ids)
+    windows = buffer_windows(ledger, log_read)
+    _load_queries(ledger, [departed_queries, *find_related_queries(ledger, windows, source, log_read)])
     return log_read
 
 
-def _find_related_queries(
-    ledger: PartialLedger, batches: list[LogBatch], source: LogSource, log_read: LogRead
-) -> Iterator[Array]:
-    embeddings, no_keys = [], np.empty(0, np.uint64)
-    id_hashes, digests, times = [no_keys], [no_keys], [no_keys]
-    for window in read_windows(batches, ledger.origin.count):
-        embeddings += window.embedding_parts
-        if (previous := window.previous_embeddings) is not None:
-            if ledger.header.find_unfiltered_space():
-                ledger.require_all_records("a row may be known only by its vector from before the name filter")
-            embeddings.append(previous[previous.any(axis=1)])
-        id_hashes.append(no_keys if window.query_id_hashes is None else window.query_id_hashes)
-        digests.append(no_keys if window.text_digests is None else window.text_digests)
-        times.append(np.maximum(window.timestamps_ms[~window.is_feedback] + 1, 0).astype(np.uint64))
-    if isinstance(source, DescribedLogSource) and source.get_excluded_hashes():
-        assert ledger.header.embedding_space is not None
-        id_hashes.append(
-            np.array(source.report.excluded_query_id_hashes if hasattr(source, "report") else [], np.uint64)
-        )
-        log_read.excluded_queries = list(source.read_excluded_queries(ledger.header.embedding_space, is_new=True))
-        embeddings += [entry.embeddings for entry in log_read.excluded_queries]
-        digests += [entry.text_digests for entry in log_read.excluded_queries]
-    if embeddings := [part for part in embeddings if len(part)]:
-        signatures = np.concatenate([compute_signatures(part, ledger.origin.values) for part in embeddings])
-        search = MissingQueries(signatures, np.ones(len(signatures), np.bool_), None)
-        yield ledger.find_queries("signatures", search.create_neighbor_filter())
-    keys_by_name = {"query_ids": id_hashes, "text_digests": [key_text_digests(ledger, np.concatenate(digests))]}
-    for name, parts in (keys_by_name | {"row_times": times}).items():
-        if len(keys := np.concatenate([part[part != 0] for part in parts])):
-            yield ledger.find_queries(name, partial(_has_key, create_key_filter(keys)))
-    keys = keys[keys <= ledger.totals.header.max_time_ms + 1]
-    if len(keys) and ledger.header.row_identity in (None, "timestamp"):
-        has_time = create_key_filter(keys)
-        yield ledger.find_queries("evaluations", lambda part: has_time((part["time_ms"] + 1).astype(np.uint64)))
+def load_step_records(ledger: PartialLedger, source: LogSource, log_read: LogRead) -> None:
+    """Read the next step of a first log, and load each query of the earlier steps that one of its rows may be."""
+    log_read.start_step(min(STEP_ROW_COUNT, MAX_BUFFERED_VALUE_COUNT // ledger.origin.count))
+    ledger.max_record_count = max(ledger.max_record_count, STEP_ROW_COUNT)
+    _load_queries(ledger, list(find_step_queries(ledger, buffer_windows(ledger, log_read), source, log_read)))
 
 
-def _has_key(key_filter: Callable[[Array], Array], identifiers: Array) -> Array:
-    return key_filter(identifiers["hash"])
+def _load_queries(ledger: PartialLedger, parts: list[Array]) -> None:
+    ledger.load_queries(np.concatenate(parts))
+    ledger.totals.unloaded_counts = Counter(ledger.totals.header.counts) - count_records(ledger)
 
 
 def check_settled_records(ledger: PartialLedger) -> None:

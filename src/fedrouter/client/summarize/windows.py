@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from fedrouter.client.identity.encoding import EncodedRows
 from fedrouter.client.log_source import NOT_ROUTED, UNKNOWN_TIMESTAMP, UNKNOWN_TOKEN_COUNT, LogBatch
 from fedrouter.errors import InvalidLogError
 from fedrouter.numerics.arrays import Array
@@ -38,6 +39,8 @@ class Window(NamedTuple):
     possible_label_rows: Array
     possible_label_hashes: Array
     previous_embeddings: Array | None
+    # Replaces `embedding_parts` in a window that waits in memory, at half the size.
+    encoded_rows: EncodedRows | None = None
 
 
 def get_window_row_count(dimension: int) -> int:
