@@ -47,7 +47,7 @@ class FeedbackCopies:
                 for other_indices, search in self._update_parts(key - own_source + source):
                     matches = search.find_nearest_queries(own_signatures, MAX_MISSING_DISTANCE)
                     is_matched = matches != NO_INDEX
-                    own, others = evaluations[own_indices[is_matched]], evaluations[other_indices[matches[is_matched]]]
+                    own, others = map(evaluations.take, (own_indices[is_matched], other_indices[matches[is_matched]]))
                     is_pair = np.logical_and(*compare_logged_values(own, others))
                     if _UNROUTED not in (source, own_source):
                         # An evaluation with a row of each source already has both records of its request.

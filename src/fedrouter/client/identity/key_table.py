@@ -123,10 +123,11 @@ def insert_entries(table: Array, entries: Array) -> tuple[int, np.uint64]:
 
 def compute_keys(signatures: Array, id_hashes: Array) -> Array:
     """Return the keys [n, SIGNATURE_WORD_COUNT + 1] of rows. The last is that of the query ID, or 0 without one."""
-    keys = np.column_stack([signatures, id_hashes]) ^ np.arange(SIGNATURE_WORD_COUNT + 1, dtype=np.uint64)
-    keys = (keys * HASH_MULTIPLIER) & _KEY_MASK
-    keys[id_hashes == 0, SIGNATURE_WORD_COUNT] = 0
-    return np.asarray(keys)
+    keys = np.empty((len(signatures), SIGNATURE_WORD_COUNT + 1), np.uint64)
+    for index, words in enumerate((*signatures.T, id_hashes)):
+        keys[:, index] = ((words ^ np.uint64(index)) * HASH_MULTIPLIER) & _KEY_MASK
+    keys[:, SIGNATURE_WORD_COUNT] *= id_hashes != 0
+    return keys
 
 
 @compile_inline

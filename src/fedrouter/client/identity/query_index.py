@@ -29,7 +29,7 @@ _TASK_ROW_COUNT = 1 << 17
 def find_earlier_rows(signatures: NDArray[np.uint64], id_hashes: NDArray[np.uint64]) -> NDArray[np.intp]:
     """Return, for each row, the first row of the query that an empty index would give it."""
     queries, keys = np.full(len(signatures), NO_INDEX, np.int32), key_table.compute_keys(signatures, id_hashes)
-    table = key_table.allocate_table(keys.size, None)
+    table = key_table.allocate_table(2 * keys.size, None)
     key_table.identify_rows(table, np.empty_like(signatures), 0, signatures, keys, queries, True)
     return np.flatnonzero(np.diff(np.maximum.accumulate(queries), prepend=NO_INDEX))[queries]
 

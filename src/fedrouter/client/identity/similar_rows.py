@@ -40,7 +40,7 @@ def _compare_values(window: Window, signatures: Array, rows: Array, evaluations:
     digests = 0 if window.text_digests is None else window.text_digests
     keys = extend_keys(np.where(digests, digests, signatures[:, 0] ^ signatures[:, 1]), window.model_indices)
     labels, has_values = find_first_keys(keys), ~np.isnan(window.quality)
-    counts, own, means = np.maximum(np.bincount(labels, has_values), 1), evaluations.copy(), evaluations.copy()
+    counts, (own, means) = np.maximum(np.bincount(labels, has_values), 1), np.empty((2, len(rows)), evaluations.dtype)
     for name, values in (("logged_quality", window.quality), ("logged_cost", window.cost.astype(np.float32))):
         own[name], means[name] = (
             values[rows],
@@ -139,7 +139,10 @@ class SimilarRows:
             return np.zeros(len(rows), np.bool_)
         is_matched = np.zeros(known_count + len(id_hashes), np.bool_)
         is_matched[queries] = True
-        records, new_rows = records[is_matched[records["query"]]], np.flatnonzero(is_matched[known_count:])
+        records, new_rows = (
+            records.compress(is_matched.take(records["query"])),
+            np.flatnonzero(is_matched[known_count:]),
+        )
         pairs = extend_keys(records["hash"], records["query"]), extend_keys(id_hashes[new_rows], known_count + new_rows)
         is_known_pair = _find_members(extend_keys(id_hashes[rows], queries), np.concatenate(pairs))
         return np.asarray(is_known_pair & (id_hashes[rows] != 0))
@@ -174,7 +177,7 @@ class SimilarRows:
             indices[links] = evaluations["previous"][indices[links]]
             links = links[indices[links] != NO_INDEX]
         found, is_return = np.flatnonzero(indices != NO_INDEX), has_same_id & ~has_other_text
-        old = evaluations[indices[found]]
+        old = evaluations.take(indices[found])
         times_ms, is_text, row_counts = (
             window.timestamps_ms[rows[found]],
             has_other_text[found],

@@ -7,7 +7,7 @@ from typing import TypeVar
 import msgspec
 import numpy as np
 
-from fedrouter.client.ledger.state import get_bytes
+from fedrouter.client.ledger.state import concatenate_records, get_bytes
 from fedrouter.numerics.arrays import Array
 
 ResultT = TypeVar("ResultT")
@@ -89,10 +89,13 @@ class StoredArrays:
     ) -> tuple[Array, Array]:
         """Return the indices and the entries at the positions that `select` returns in `map_blocks`."""
         parts = self.map_blocks(
-            name, template, lambda start, values: (start + (p := select(start, values)), values[p]), indices
+            name,
+            template,
+            lambda start, values: (start + (p := select(start, values)), values.take(p, axis=0)),
+            indices,
         )
         found_indices, entries = zip((np.empty(0, np.intp), template[:0]), *parts, strict=True)
-        return np.concatenate(found_indices), np.concatenate(entries)
+        return np.concatenate(found_indices), concatenate_records(entries)
 
     def read_entries(self, name: str, template: Array, indices: Array) -> Array:
         """`indices` ascend."""
@@ -132,7 +135,7 @@ class StoredArrays:
             return
         last_entries = self.read_entries(name, values, np.arange(count - count % length, count))
         content = get_bytes(
-            np.concatenate([last_entries, values]) if len(last_entries) else np.ascontiguousarray(values)
+            concatenate_records([last_entries, values]) if len(last_entries) else np.ascontiguousarray(values)
         )
         size = length * _get_entry_size(values)
         end = len(content) - len(content) % size * (len(content) % size <= _MAX_TAIL_SIZE)

@@ -33,16 +33,16 @@ class CostBases:
     def __init__(self, ledger: Ledger, pool: Sequence[ModelSpec], values: CurrentValues, members: Array) -> None:
         # Without its model's prices, a row with tokens would be frozen as dollars. It waits for the model to return.
         is_in_pool = np.isin(ledger.header.models, [model.name for model in pool])
-        members = members[
-            is_in_pool[ledger.evaluations.values["model"][members]] | np.isnan(values.output_tokens[members])
-        ]
+        models = ledger.evaluations.values["model"][members]
+        is_kept = is_in_pool.take(models) | np.isnan(values.output_tokens[members])
+        members, models = members[is_kept], models[is_kept]
         self._ledger, self._pool, self.members = ledger, pool, members
         evaluations, self._stated_factors = ledger.evaluations.values, values.price_factor[members]
-        times_ms = get_time_ranges(evaluations, members)
-        self._intervals, self.has_tokens = np.zeros((2, len(members)), np.int32), np.zeros(len(members), np.bool_)
-        for model, rows in select_by_model(ledger, pool, evaluations["model"][members]):
-            self._intervals[:, rows] = find_price_intervals(model, times_ms[:, rows])
-            self.has_tokens[rows] = get_list_prices(model) is not None
+        priced_names = [model.name for model in pool if get_list_prices(model) is not None]
+        self.has_tokens = np.isin(ledger.header.models, priced_names).take(models)
+        self._intervals = np.zeros((2, len(members)), np.int32)
+        for model, rows in select_by_model(ledger, [model for model in pool if model.price_changes], models):
+            self._intervals[:, rows] = find_price_intervals(model, get_time_ranges(evaluations, members[rows]))
         self._intervals[:, self._stated_factors > 0] = STATED
         # One unknown cost would make the cost of its whole cell unknown. The tokens of such a row may be estimates too.
         is_unpriced = (values.cost[members] == 0) & is_feedback_only(evaluations)[members]
@@ -63,7 +63,7 @@ class CostBases:
         evaluations["cost"][members[is_stated]] /= divisors[is_stated]
         for model, rows in select_by_model(self._ledger, self._pool, evaluations["model"][members]):
             rows = rows[~is_stated[rows]]
-            first, last = intervals = self._intervals[:, frozen[rows]]
+            first, last = intervals = self._intervals.take(frozen[rows], axis=1)
             factors, has_tokens = (
                 freeze_prices(evaluations, members[rows], model, intervals),
                 self.has_tokens[frozen[rows]],
@@ -83,7 +83,7 @@ class CostBases:
         if not (model.input_price and model.output_price and input_price and output_price):
             return
         members = members[self._ledger.cells.values["has_shared_queries"][evaluations["cell"][members]] == 0]
-        labels = np.unique(evaluations["cell"][members], return_inverse=True)[1]
+        labels = _rank_cells(evaluations["cell"][members])
         costs, tokens = (np.bincount(labels, evaluations[name][members]) for name in ("cost", "input_tokens"))
         answers = costs * change.factor - tokens * input_price / TOKENS_PER_PRICE_UNIT
         totals = answers * model.output_price / output_price + tokens * model.input_price / TOKENS_PER_PRICE_UNIT
@@ -98,7 +98,7 @@ class CostBases:
         prices = get_list_prices(model, model.price_changes[interval - 1] if interval else None)
         tokens = (np.nan_to_num(evaluations[f"{name}_tokens"][members]) for name in ("input", "cached", "output"))
         list_costs = prices.compute_base_cost(*tokens) if prices else np.zeros(len(members))
-        bills, labels = evaluations["cost"][members], np.unique(evaluations["cell"][members], return_inverse=True)[1]
+        bills, labels = evaluations["cost"][members], _rank_cells(evaluations["cell"][members])
         ratios = np.divide(bills, list_costs, np.full(len(members), np.nan), where=bills * list_costs > 0)
         means = np.bincount(labels, ratios) / np.bincount(labels)
         is_mixed = np.bincount(labels, np.abs(ratios / means[labels] - 1) > _RATIO_TOLERANCE) > 0
@@ -116,6 +116,15 @@ class CostBases:
         count, bill, estimate = np.add(earlier, [len(bills), bills.sum(), estimates.sum()]).tolist()
         totals[model.name] = count, bill, estimate
         return float(bill / estimate) if count >= _MIN_MIXED_CELL_COUNT else 1.0
+
+
+def _rank_cells(cells: Array) -> Array:
+    """Return `np.unique(cells, return_inverse=True)[1]` without sorting."""
+    is_used = np.zeros(cells.max(initial=0) + 1, np.bool_)
+    is_used[cells] = True
+    ranks, used_cells = np.empty(len(is_used), np.intp), np.flatnonzero(is_used)
+    ranks[used_cells] = np.arange(len(used_cells))
+    return ranks.take(cells)
 
 
 def find_token_cells(ledger: Ledger) -> Array:

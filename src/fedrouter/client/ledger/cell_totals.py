@@ -43,7 +43,7 @@ def add_cell_totals(
     firsts = np.flatnonzero(
         (np.diff(keys[order], prepend=np.uint64(0)) != 0) | (np.diff(period_indices[order], prepend=-1) != 0)
     )
-    sums = totals[order[firsts]]
+    sums = totals.take(order[firsts])
     for name in ("count", *SUM_FIELDS):
         sums[name] = np.add.reduceat(totals[name][order], firsts)
     sums["period"] = np.minimum.reduceat(totals["period"][order], firsts)

@@ -22,7 +22,7 @@ from fedrouter.client.identity.near_copies import (
 )
 from fedrouter.client.ledger.dominance import merge_dominated_cells
 from fedrouter.client.ledger.pooling import find_proxy_clusters, generate_partitions, select_central_clusters
-from fedrouter.client.ledger.state import NO_INDEX, RESCORED_BIT, UNKNOWN_ROW_COUNT, VALUE_FIELDS, Ledger
+from fedrouter.client.ledger.state import NO_INDEX, RESCORED_BIT, UNKNOWN_ROW_COUNT, VALUE_FIELDS, Ledger, get_bytes
 from fedrouter.formats.period_sums import MAX_MEMBER_OFFSETS, MAX_OFFSET, TASK_OFFSET_FIELDS, SumFlag, has_flag
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.hashing import HASH_MULTIPLIER
@@ -31,6 +31,8 @@ from fedrouter.numerics.hashing import HASH_MULTIPLIER
 OFFSET_STEP = 1 / 16
 # With a larger share of its evaluations gone, a log drops its rows before most clusters have filled another cell.
 _MAX_ABSENT_SHARE = 0.1
+# This many evaluations stay in the cache while their fields are written in turn.
+_CACHED_RECORD_COUNT = 4096
 
 
 class CurrentValues(NamedTuple):
@@ -71,7 +73,7 @@ def _compute_means(ledger: Ledger, names: Sequence[str]) -> list[NDArray[np.floa
     """Return each evaluation's means of the row fields `names`, or 0 if it has no row."""
     rows, count = ledger.rows.values, ledger.evaluations.count
     if (is_label_copy := np.isnan(rows["quality"])).any():
-        rows = rows[~is_label_copy]
+        rows = rows.compress(~is_label_copy)
     indices = rows["evaluation"].astype(np.intp)
     divisors = np.maximum(np.bincount(indices, minlength=count), 1)
     return [(np.bincount(indices, rows[name], count) / divisors).astype(np.float32) for name in names]
@@ -135,11 +137,12 @@ class CellCutter:
     def _freeze_members(self, members: Array, is_cluster_released: NDArray[np.bool_]) -> None:
         ledger = self._ledger
         evaluations, own_clusters = ledger.evaluations.values, np.arange(len(is_cluster_released))
-        is_poolable = np.where(
-            evaluations["is_routed"][members] > 0,
-            ~np.isnan(evaluations["offsets"][members, 0]) & (self._center_scores is not None),
+        is_poolable, is_routed = (
             self._is_unrouted_poolable[evaluations["model"][members]],
+            evaluations["is_routed"][members] > 0,
         )
+        has_offsets = ~np.isnan(evaluations["offsets"][:, 0][members[is_routed]])
+        is_poolable[is_routed] = has_offsets & (self._center_scores is not None)
         if not is_poolable.any() or not is_cluster_released.any():
             self._cut_cells(members, own_clusters, own_clusters)
             return
@@ -175,7 +178,8 @@ class CellCutter:
             ranks = (tasks ^ labels * HASH_MULTIPLIER) * HASH_MULTIPLIER
             members = members[np.lexsort(((ranks ^ ranks >> 32) * HASH_MULTIPLIER, evaluations["period"][members]))]
         queries, buckets_per_label = evaluations["query"][members], 2 * len(ledger.header.models)
-        buckets = cluster_labels[ledger.get_query_clusters(queries)].astype(np.int32) * buckets_per_label
+        clusters = ledger.get_query_clusters(queries)
+        buckets = (cluster_labels * buckets_per_label).astype(np.int32).take(clusters)
         buckets += 2 * evaluations["model"][members] + (evaluations["is_routed"][members] > 0)
         copy_distances = np.zeros_like(self._copy_distances)
         np.maximum.at(copy_distances, cluster_labels, self._copy_distances)
@@ -194,34 +198,34 @@ class CellCutter:
         member_cells, is_kept = merge_dominated_cells(costs, np.cumsum(roles == CELL_START) - 1, buckets[order])
         if not is_kept.any():
             return
-        members, roles, member_cells, has_values = (
-            part[is_kept] for part in (members, roles, member_cells, has_values)
+        members, roles, member_cells, has_values, clusters = (
+            part[is_kept] for part in (members, roles, member_cells, has_values, clusters[order])
         )
         evaluations["cell"][members] = (first_cell := ledger.cells.count) + member_cells
         # Such a copy has row_count=0 and zero values.
         for name in VALUE_FIELDS:
             evaluations[name][members[~has_values]] = 0
-        self._append_cells(members[has_values], member_cells[has_values], proxies)
+        self._append_cells(members[has_values], member_cells[has_values], clusters[has_values], proxies)
         ledger.cells.values["copy_count"][first_cell:] = np.bincount(member_cells, has_values & (roles == CELL_COPY))
 
-    def _append_cells(self, members: Array, member_cells: Array, proxies: Array) -> None:
-        """Freeze the values of `members`. Their `member_cells` ascend from 0."""
+    def _append_cells(self, members: Array, member_cells: Array, clusters: Array, proxies: Array) -> None:
+        """Freeze the values of `members`, which are in `clusters`. Their `member_cells` ascend from 0."""
         ledger, evaluations, sizes = self._ledger, self._ledger.evaluations.values, np.bincount(member_cells)
         # Ascending indices avoid a cache miss for each field of each member.
-        indices = np.sort(members)
-        evaluations["row_count"][indices] = np.minimum(self._values.row_counts[indices], UNKNOWN_ROW_COUNT - 1)
-        for name in VALUE_FIELDS:
-            evaluations[name][indices] = getattr(self._values, name)[indices]
-        evaluations["frozen_logged_cost"][indices] = evaluations["logged_cost"][indices]
-        medians, cells = evaluations[members[np.cumsum(sizes) - 1 - sizes // 2]], ledger.cells.extend(len(sizes))
-        cells[:] = 0
+        sorted_members = np.sort(members.astype(np.int32)).astype(np.intp)
+        for indices in np.split(sorted_members, range(_CACHED_RECORD_COUNT, len(members), _CACHED_RECORD_COUNT)):
+            evaluations["row_count"][indices] = np.minimum(self._values.row_counts[indices], UNKNOWN_ROW_COUNT - 1)
+            for name in VALUE_FIELDS:
+                evaluations[name][indices] = getattr(self._values, name)[indices]
+            evaluations["frozen_logged_cost"][indices] = evaluations["logged_cost"][indices]
+        medians, cells = evaluations.take(members[np.cumsum(sizes) - 1 - sizes // 2]), ledger.cells.extend(len(sizes))
+        get_bytes(cells)[:] = 0
         cells["size"], cells["model"], cells["period"] = sizes, medians["model"], medians["period"]
         cells["flags"], cells["offsets"] = medians["is_routed"] * SumFlag.ROUTED.value, np.nan
         cells["cluster"] = ledger.queries.values["cluster"][medians["query"]]
         if medians["task"].any():
             has_tag = evaluations["task"][members] == medians["task"][member_cells]
             cells["task"], cells["task_count"] = medians["task"], np.bincount(member_cells, has_tag)
-        clusters = ledger.get_query_clusters(evaluations["query"][members])
         cell_clusters = proxies[ledger.get_query_clusters(medians["query"])]
         is_pooled = np.bincount(member_cells, clusters != cell_clusters[member_cells]) > 0
         if is_pooled.any():

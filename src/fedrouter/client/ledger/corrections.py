@@ -46,6 +46,8 @@ def apply_corrections(
 ) -> NDArray[np.bool_]:
     """Replace the values of the cells that may be corrected. Return which evaluations still differ from the log."""
     evaluations = ledger.evaluations.values
+    if not ledger.cells.count:
+        return np.zeros(len(evaluations), np.bool_)
     is_unset = (evaluations["row_count"] == UNKNOWN_ROW_COUNT) & (values.row_counts > 0)
     # Several rows with another mean score may include new repeats.
     is_unset &= (values.row_counts == 1) | (np.abs(values.quality - evaluations["quality"]) <= _QUALITY_TOLERANCE)

@@ -20,6 +20,7 @@ from fedrouter.client.ledger.state import (
     PartialLedgerError,
     Totals,
     TotalsHeader,
+    concatenate_records,
     get_bytes,
 )
 from fedrouter.numerics.arrays import Array
@@ -92,12 +93,12 @@ class PartialLedger(Ledger):
         for name in IDENTIFIER_NAMES:
             # The pass removes equal identifiers, which must not move the loaded ones.
             positions = _find_first_identifiers(self.loaded[name])
-            indices[name], self.loaded[name] = indices[name][positions], self.loaded[name][positions]
+            indices[name], self.loaded[name] = indices[name][positions], self.loaded[name].take(positions)
         for name, fields in _REFERENCES.items():
             for field, target in fields.items():
                 column = self.loaded[name][field]
                 column[column >= 0] = indices[target].searchsorted(column[column >= 0])
-            getattr(self, name).replace(self.loaded[name].copy())
+            getattr(self, name).replace(concatenate_records([self.loaded[name]]))
         _add_absent_passes(self, self.totals.header.pass_count)
         self.signatures.replace(self._read_records("signatures", indices["queries"]))
         self.group_means.replace(np.zeros((self.groups.count, self.origin.count)))
@@ -120,14 +121,14 @@ class PartialLedger(Ledger):
             indices["evaluations"], links = np.append(indices["evaluations"], found_indices), evaluations["previous"]
             parts.append(evaluations)
         indices["evaluations"], positions = np.unique(indices["evaluations"], return_index=True)
-        self.loaded["evaluations"] = np.concatenate(parts)[positions]
+        self.loaded["evaluations"] = concatenate_records(parts).take(positions)
         self._apply_patches("evaluations", indices["evaluations"], self.loaded["evaluations"])
         for name in IDENTIFIER_NAMES:
             indices[name], self.loaded[name] = self._select_entries(name, lambda part: is_loaded[part["query"]])
         is_evaluation_loaded = self._mark_indices("evaluations", indices["evaluations"])
         row_indices, rows = self._select_entries("rows", lambda part: is_evaluation_loaded[part["evaluation"]])
         is_kept = ~np.isin(rows["segment"], self.totals.header.dropped_segment_ids)
-        indices["rows"], self.loaded["rows"] = row_indices[is_kept], rows[is_kept]
+        indices["rows"], self.loaded["rows"] = row_indices[is_kept], rows.compress(is_kept)
 
     def describe_evaluations(self, describe: Callable[[Array, Array, Array], Array], is_absent: Array) -> Array:
         loaded_values, loaded_count = super().describe_evaluations(describe, is_absent), len(self.loaded["evaluations"])
@@ -148,7 +149,8 @@ class PartialLedger(Ledger):
         self.stored.map_blocks("evaluations", template, store_block)
         patches = np.concatenate([values[:0], *self.stored.map_blocks("evaluations.patches", template, describe_block)])
         indices, positions = _find_latest_patches(patch_indices)
-        values[indices], values[self._list_stored_indices("evaluations")] = patches[positions], loaded_values
+        values.put(indices, patches.take(positions))
+        values.put(self._list_stored_indices("evaluations"), loaded_values)
         return values
 
     def measure_missing_distances(self, signatures: Array) -> Array:
@@ -202,10 +204,12 @@ class PartialLedger(Ledger):
             )
             changed = changed[~self.totals.is_cell_settled[changed]] if name == "cells" else changed
             for field, target in fields.items():
-                records[field][records[field] >= 0] = indices[target][records[field][records[field] >= 0]]
+                is_reference = (column := records[field].copy()) >= 0
+                column[is_reference] = indices[target][column[is_reference]]
+                records[field] = column
             stored.append_entries(name, records[count:])
             stored.append_entries(f"{name}.patch_indices", indices[name][changed])
-            stored.append_entries(f"{name}.patches", records[changed])
+            stored.append_entries(f"{name}.patches", records.take(changed))
             if stored.get_count(f"{name}.patches") > _MAX_PATCH_SHARE * stored.get_count(name):
                 stored.rewrite_entries(name, *_read_patches(stored, name, records))
                 stored.replace_array(f"{name}.patch_indices", _INDICES)
@@ -255,7 +259,7 @@ def read_whole_ledger(ledger: Ledger, stored: StoredArrays, totals_header: Total
         _add_absent_passes(ledger, totals_header.pass_count)
         if totals_header.dropped_segment_ids:
             rows = ledger.rows.values
-            ledger.rows.replace(rows[~np.isin(rows["segment"], totals_header.dropped_segment_ids)])
+            ledger.rows.replace(rows.compress(~np.isin(rows["segment"], totals_header.dropped_segment_ids)))
 
 
 def write_whole_ledger(ledger: Ledger, stored: StoredArrays) -> None:
@@ -292,7 +296,7 @@ def _write_totals(stored: StoredArrays, ledger: Ledger, list_stored_indices: Cal
 def _find_first_identifiers(identifiers: Array) -> Array:
     """Return the ascending index of each distinct record's first copy. `np.unique` compares records slowly."""
     order = np.lexsort((identifiers["query"], identifiers["hash"]))
-    records, is_first = identifiers[order], np.ones(len(order), np.bool_)
+    records, is_first = identifiers.take(order), np.ones(len(order), np.bool_)
     is_first[1:] = records[1:] != records[:-1]
     return np.sort(order[is_first])
 
@@ -307,7 +311,7 @@ def _read_patches(
         candidates = candidates[np.isin(patch_indices, indices, kind="table")]
     found_indices, positions = _find_latest_patches(patch_indices[candidates])
     patches = stored.read_entries(f"{name}.patches", template, np.sort(candidates[positions]))
-    return found_indices, patches[np.argsort(np.argsort(positions))]
+    return found_indices, patches.take(np.argsort(np.argsort(positions)), axis=0)
 
 
 def _find_latest_patches(patch_indices: Array) -> tuple[Array, Array]:

@@ -54,15 +54,16 @@ def record_spans(ledger: Ledger, first_evaluation: int, now_ms: int) -> None:
 
 def get_time_ranges(evaluations: Array, members: Array) -> Array:
     """Return [2, n]: the earliest and the latest time that the first row of each of `members` can have."""
-    has_time = _has_own_time(evaluations)[members]
-    return np.where(has_time, evaluations["time_ms"][members], evaluations["span_ms"][members].T)
+    records = evaluations.take(members)
+    return np.where(_has_own_time(records), records["time_ms"], records["span_ms"].T)
 
 
 def freeze_prices(evaluations: Array, members: Array, model: ModelSpec, intervals: Array) -> Array:
     """Confine the spans of `members` to their first and last price `intervals` [2, n]. Return the last one's factor."""
     bounds_ms, (first, last) = np.array([0, *_list_change_times(model), 2**62]), intervals
-    spans_ms = evaluations["span_ms"][members]
-    evaluations["span_ms"][members] = np.clip(spans_ms, bounds_ms[first, None], bounds_ms[last + 1, None] - 1)
+    min_times_ms, max_times_ms = bounds_ms[first], bounds_ms[last + 1] - 1
+    for times_ms in evaluations["span_ms"].T:
+        times_ms[members] = np.clip(times_ms[members], min_times_ms, max_times_ms)
     evaluations["price_factor"][members] = factors = np.array(model.list_paid_factors())[last]
     return np.asarray(factors)
 
@@ -94,13 +95,17 @@ def compute_cell_prices(ledger: Ledger, pool: Sequence[ModelSpec]) -> CellPrices
     """Within a span, the rows are taken to be evenly spread. Their own times would show in the scale."""
     evaluations, cell_count = ledger.evaluations.values, ledger.cells.count
     members = np.flatnonzero(evaluations["row_count"] > 0)
-    cells, (starts_ms, ends_ms) = evaluations["cell"][members].astype(np.intp), evaluations["span_ms"][members].T
+    cells, models = evaluations["cell"][members].astype(np.intp), evaluations["model"][members]
+    starts_ms, ends_ms = (times_ms[members] for times_ms in evaluations["span_ms"].T)
     spans_ms = np.array([[2**62], [STATED]]).repeat(cell_count, axis=1)
     np.minimum.at(spans_ms[0], cells, starts_ms)
     np.maximum.at(spans_ms[1], cells, ends_ms)
     excesses, is_uncertain = np.zeros(len(members)), np.zeros(len(members), np.bool_)
     frozen_factors = evaluations["price_factor"][members]
-    for model, rows in select_by_model(ledger, pool, evaluations["model"][members]):
+    # A cell of another model has paid the only price there is, unless a price change has been removed since.
+    moved_names = {ledger.header.models[index] for index in np.unique(models[frozen_factors != 1])}
+    repriced_pool = [model for model in pool if model.price_changes or model.name in moved_names]
+    for model, rows in select_by_model(ledger, repriced_pool, models):
         factors, (first, last) = (
             np.array(model.list_paid_factors()),
             find_price_intervals(model, np.stack([starts_ms[rows], ends_ms[rows]])),
@@ -127,6 +132,8 @@ def list_paid_prices(ledger: Ledger, pool: Sequence[ModelSpec], totals: Array) -
 
 def select_by_model(ledger: Ledger, pool: Sequence[ModelSpec], models: Array) -> Iterator[tuple[ModelSpec, Array]]:
     """Yield each model of `pool` that occurs in the ledger's model indices `models`, with its positions there."""
+    if not pool:
+        return
     specs, order = {model.name: model for model in pool}, np.argsort(models, kind="stable")
     ends = np.cumsum(np.bincount(models, minlength=len(ledger.header.models)))
     for name, rows in zip(ledger.header.models, np.split(order, ends), strict=False):

@@ -81,8 +81,10 @@ def _find_whole_cells(ledger: Ledger, new_indices: Array, old_indices: Array) ->
 def list_moved_evaluations(ledger: Ledger) -> Array:
     """Return pairs [2, n] of an absent evaluation and the one of another model under which its row stayed longer."""
     evaluations = ledger.evaluations.values
+    if not (is_moved := ledger.cells.values["corrected_fields"] == ALL_FIELDS).any():
+        return np.empty((2, 0), np.intp)
     # The spare last entry is for NO_INDEX.
-    is_in_moved_cell = np.append(ledger.cells.values["corrected_fields"] == ALL_FIELDS, False)[evaluations["cell"]]
+    is_in_moved_cell = np.append(is_moved, False)[evaluations["cell"]]
     has_moved_row = np.isin(evaluations["query"], evaluations["query"][is_in_moved_cell])
     members = np.flatnonzero(has_moved_row & (evaluations["cell"] != NO_INDEX))
     counts = evaluations["absent_pass_count"]

@@ -266,11 +266,13 @@ def _classify_sums(
     records: Array, memberships: Array, is_present: Array, is_rotated: Array, is_withheld: Array
 ) -> Liveness:
     """`memberships` holds each member's index into `records`, or a negative value."""
-    bins = np.maximum(memberships + 1, 0).astype(np.intp)
-    member_counts, present_counts, retained_counts, withheld_counts = (
-        np.bincount(bins, weights, len(records) + 1)[1:]
-        for weights in (None, is_present, is_present | is_rotated, is_withheld)
+    bins = np.maximum(memberships + 1, 0, dtype=np.intp)
+    # Few members are absent or withheld.
+    member_counts, absent_counts, lost_counts, withheld_counts = (
+        np.bincount(part, minlength=len(records) + 1)[1:]
+        for part in (bins, bins[~is_present], bins[~(is_present | is_rotated)], bins[is_withheld])
     )
+    present_counts, retained_counts = member_counts - absent_counts, member_counts - lost_counts
     is_allowed = (records["is_erased"] == 0) & (withheld_counts == 0)
     is_in_log = 2 * present_counts >= member_counts
     was_live = is_in_last_release(records) | (records.dtype == CELL_DTYPE and records["is_suspended"] > 0)

@@ -11,7 +11,7 @@ An evaluation is a pair of a distinct query and a model. Rows that repeat the pa
 import bisect
 import secrets
 from collections import Counter
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from enum import IntFlag
 from typing import Any, Literal
@@ -373,6 +373,12 @@ def get_bytes(array: Array) -> NDArray[np.uint8]:
     return array.reshape(-1).view(np.uint8)
 
 
+def concatenate_records(parts: Sequence[Array]) -> Array:
+    """Return a copy. `np.concatenate`, `copy` and indexing move records field by field, unlike `take` and `put`."""
+    content = np.concatenate([get_bytes(np.ascontiguousarray(part)) for part in parts])
+    return content.view(parts[0].dtype).reshape(sum(map(len, parts)), *parts[0].shape[1:])
+
+
 class Ledger:
     """An empty ledger. `LedgerStore` loads and saves one, with `next_totals` if a pass has set them."""
 
@@ -416,7 +422,7 @@ class Ledger:
 
     def get_query_clusters(self, query_indices: Array) -> Array:
         """Return the queries' indices into `cluster_centers`."""
-        return np.asarray(self.cluster_indices.values[self.queries.values["cluster"][query_indices]])
+        return np.asarray(self.cluster_indices.values.take(self.queries.values["cluster"][query_indices]))
 
     def require_all_records(self, reason: str) -> None:
         """Raise PartialLedgerError if this is only a part of the ledger."""

@@ -36,8 +36,9 @@ def mark_shared_queries(ledger: Ledger) -> None:
 
 def withhold_input_tokens(ledger: Ledger, entries: Array) -> None:
     """Set the token sums of the cells' `entries` to NaN where they could show one prompt."""
-    members = ledger.evaluations.values[["cell", "cached_tokens"]][ledger.evaluations.values["cached_tokens"] > 0]
-    entries["cached_tokens"][members["cell"][find_dominant_members(members["cached_tokens"], members["cell"])]] = np.nan
+    members = np.flatnonzero(ledger.evaluations.values["cached_tokens"] > 0)
+    tokens, cells = (ledger.evaluations.values[name][members] for name in ("cached_tokens", "cell"))
+    entries["cached_tokens"][cells[find_dominant_members(tokens, cells)]] = np.nan
     entries["input_tokens"][ledger.cells.values["has_shared_queries"] > 0] = np.nan
     entries["cached_tokens"][np.isnan(entries["input_tokens"])] = np.nan
 
@@ -49,16 +50,18 @@ def round_shared_costs(ledger: Ledger, first_cell: int) -> None:
     Each cell has its own grid, shifted by a hash of its members. On one grid, similar sums would all move the same way.
     """
     evaluations, cells = ledger.evaluations.values, ledger.cells.values
-    if not cells["has_shared_queries"][first_cell:].any():
+    members = np.flatnonzero(np.isnan(evaluations["output_tokens"]))
+    members = members[(evaluations["row_count"][members] > 0) & (evaluations["cell"][members] >= first_cell)]
+    if not len(members := members[cells["has_shared_queries"][evaluations["cell"][members]] > 0]):
         return
-    voters = np.flatnonzero(evaluations["row_count"] > 0)
-    voters = voters[np.argsort(evaluations["cell"][voters], kind="stable")]
+    is_compared = np.zeros(ledger.queries.count, np.bool_)
+    is_compared[evaluations["query"][members]] = True
+    voters = np.flatnonzero((evaluations["row_count"] > 0) & is_compared[evaluations["query"]])
+    members, voters = (part[np.argsort(evaluations["cell"][part], kind="stable")] for part in (members, voters))
     first_voters = np.empty(ledger.queries.count, np.intp)
     first_voters[evaluations["query"][voters[::-1]]] = voters[::-1]
-    members = voters[(evaluations["cell"][voters] >= first_cell) & np.isnan(evaluations["output_tokens"][voters])]
-    members = members[cells["has_shared_queries"][evaluations["cell"][members]] > 0]
-    records = evaluations[members]
-    others, is_rounded = evaluations[first_voters[records["query"]]], np.zeros(len(cells), np.bool_)
+    records = evaluations.take(members)
+    others, is_rounded = evaluations.take(first_voters[records["query"]]), np.zeros(len(cells), np.bool_)
     has_tokens = others["output_tokens"] > 0
     prompts = np.where(has_tokens, others["input_tokens"], others["cost"]).astype(np.float64)
     pairs = 2 * (records["model"].astype(np.intp) * len(ledger.header.models) + others["model"]) + has_tokens

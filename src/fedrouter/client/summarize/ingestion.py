@@ -196,7 +196,7 @@ class _Ingestion:
             np.fromiter(erased_set.get_digests(kind), np.uint64) for kind in get_args(IdentifierKind)
         ]
         self._barred_text_hashes = np.array(ledger.header.barred_text_hashes, np.uint64)
-        for array in (ledger.rows, ledger.evaluations, ledger.queries, ledger.signatures):
+        for array in (ledger.rows, ledger.evaluations, ledger.queries, ledger.signatures, ledger.text_digests):
             array.reserve(total_row_count - array.count)
         ledger.group_means.reserve(total_row_count // settings.min_centroid_size - ledger.group_means.count)
         # A waiting query without a kept row may have left the log. If not, this pass reads it again.
@@ -343,5 +343,5 @@ def _remove_duplicate_identifiers(identifiers: GrowableArray, is_repeated: Array
     # Records before the first duplicate stay, so their mapped blocks are not copied.
     identifiers.count = len(records) if is_kept.all() else int(is_kept.argmin())
     for start in range(identifiers.count, len(records), _PART_RECORD_COUNT):
-        kept_records = records[start:][:_PART_RECORD_COUNT][is_kept[start:][:_PART_RECORD_COUNT]]
+        kept_records = records[start:][:_PART_RECORD_COUNT].compress(is_kept[start:][:_PART_RECORD_COUNT])
         identifiers.extend(len(kept_records))[:] = kept_records

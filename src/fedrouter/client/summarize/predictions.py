@@ -11,6 +11,7 @@ from fedrouter.formats.table import TableData
 from fedrouter.formats.tasks import find_task_numbers
 from fedrouter.numerics.arrays import Array
 from fedrouter.policy.table.pricing import remove_input_costs
+from fedrouter.policy.table.projections import create_projector
 from fedrouter.policy.table.reference import apply_quality_link, compute_center_estimates, compute_estimates
 
 _CHUNK_ROW_COUNT = 2048
@@ -25,6 +26,7 @@ class Predictor:
         self.table_version, self._ledger = table.header.version, ledger
         # Token sums account for the cost of the input.
         self._table = remove_input_costs(table)
+        self._project = create_projector(self._table.arrays)
         # Evaluation indices, their scores, and whether the table is unfamiliar with their queries.
         self._predictions: list[tuple[Array, Array, Array]] = [(np.empty(0, np.intp), np.empty((0, 2)), np.empty(0))]
 
@@ -35,7 +37,9 @@ class Predictor:
         for start in range(0, len(embeddings), _CHUNK_ROW_COUNT):
             rows = slice(start, start + _CHUNK_ROW_COUNT)
             task_numbers = find_task_numbers(task_hashes[rows], self._table.header.tasks)
-            estimates = compute_estimates(self._table, embeddings[rows], task_numbers=task_numbers)
+            estimates = compute_estimates(
+                self._table, embeddings[rows], task_numbers=task_numbers, project=self._project
+            )
             scores = self._convert_estimates(estimates.quality, estimates.cost)
             scores = scores[np.arange(len(scores)), model_indices[rows]]
             self._predictions.append((evaluation_indices[rows], scores, estimates.is_unfamiliar))

@@ -18,6 +18,7 @@ from fedrouter.client.ledger.state import (
     VALUE_FIELDS,
     Ledger,
     Totals,
+    concatenate_records,
     is_feedback_only,
 )
 from fedrouter.client.ledger.token_sums import withhold_input_tokens
@@ -70,7 +71,7 @@ def sum_live_evidence(
     cells["is_suspended"] = cell_liveness.is_live & ~is_sent & (cells["first_sequence"] > 0)
 
     cluster_ids = np.unique(cluster_indices, return_index=True)[1]
-    entries = np.concatenate([ledger.totals.cells, entries[is_sent]])
+    entries = concatenate_records([ledger.totals.cells, entries.compress(is_sent)])
     entries["centroid"] = cluster_ids[cluster_indices[entries["centroid"]]]
     totals = Totals(
         groups=np.column_stack([cluster_ids, sizes.astype(np.int64), sums])[sizes > 0],
@@ -130,7 +131,7 @@ def _describe_cells(ledger: Ledger, pool: Sequence[ModelSpec], tasks: Sequence[s
     scales, entries["is_uncertain"], entries["span_ms"] = compute_cell_prices(ledger, pool)
     entries["cost"], entries["is_rescaled"] = entries["cost"] * scales, scales != 1
     withhold_input_tokens(ledger, entries)
-    members = evaluations[(evaluations["cost"] == 0) & (evaluations["row_count"] > 0)]
+    members = evaluations.compress((evaluations["cost"] == 0) & (evaluations["row_count"] > 0))
     entries["zero_cost_kinds"][members["cell"]] = LOG_BIT
     entries["zero_cost_kinds"][members["cell"][is_feedback_only(members)]] |= FEEDBACK_BIT
     return entries

@@ -79,7 +79,7 @@ class LogRead:
         continued = (record for record in self.changes.unread.values() if record.size or self.finished_row_count)
         kept_ids = [record.segment_id for record in (*self.changes.unchanged, *continued)]
         if not (is_kept := np.isin(ledger.rows.values["segment"], kept_ids)).all():
-            ledger.rows.replace(ledger.rows.values[is_kept])
+            ledger.rows.replace(ledger.rows.values.compress(is_kept))
 
     def finish(self, ledger: Ledger) -> None:
         bounds = np.cumsum([0, *self._row_counts.values()]).clip(self.finished_row_count, self._yielded_row_count)
