@@ -305,7 +305,7 @@ def test_cluster_serves_its_table_through_every_interface(cluster_directory, tab
             "timeout_seconds": [None, "long", np.nan],
             "allowed_models": ["cheap", [], 3, [3]],
             "exploration_rate": [None, "high", 0.5],
-            "audit_size_mib": [None, 0],
+            "audit_size_mib": ["large", 0],
         },
     )
     assert not outcomes, "\n".join(outcomes)

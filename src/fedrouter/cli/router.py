@@ -14,7 +14,6 @@ from fedrouter.logging_setup import configure_logging
 from fedrouter.router.serving.optional_imports import skip_import
 from fedrouter.router.settings import (
     DEFAULT_AUDIT_RETENTION_DAYS,
-    DEFAULT_AUDIT_SIZE_MIB,
     DEFAULT_EXPLORATION_RATE,
     DEFAULT_MAX_EXPLORATION_RATE,
     AuditFailurePolicy,
@@ -67,7 +66,12 @@ def serve_router(
         float, typer.Option(help="Refuse a larger --exploration-rate.")
     ] = DEFAULT_MAX_EXPLORATION_RATE,
     blend: Annotated[Path | None, typer.Option(help="The firm's blend. By default DATA_DIRECTORY/firm.blend.")] = None,
-    audit_size_mib: Annotated[int, typer.Option(help="Older audit records are deleted.")] = DEFAULT_AUDIT_SIZE_MIB,
+    audit_size_mib: Annotated[
+        int | None,
+        typer.Option(
+            help="Older audit records are deleted. Default: half of the available space, or 1024 with a firm store."
+        ),
+    ] = None,
     audit_retention_days: Annotated[
         int, typer.Option(help="The node and a shared store delete older audit records.")
     ] = DEFAULT_AUDIT_RETENTION_DAYS,

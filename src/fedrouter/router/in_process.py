@@ -43,7 +43,6 @@ from fedrouter.router.queries import Outcome, Query, QueryCollector, embed_queri
 from fedrouter.router.serving.warm_up import compile_missing_kernels
 from fedrouter.router.settings import (
     DEFAULT_AUDIT_RETENTION_DAYS,
-    DEFAULT_AUDIT_SIZE_MIB,
     DEFAULT_EXPLORATION_RATE,
     DEFAULT_MAX_EXPLORATION_RATE,
     AuditFailurePolicy,
@@ -110,7 +109,7 @@ class Router:
         max_exploration_rate: float = DEFAULT_MAX_EXPLORATION_RATE,
         blend_path: PathLike | None = None,
         prices: Sequence[ModelSpec] = (),
-        audit_size_mib: int = DEFAULT_AUDIT_SIZE_MIB,
+        audit_size_mib: int | None = None,
         audit_retention_days: int = DEFAULT_AUDIT_RETENTION_DAYS,
         on_audit_failure: AuditFailurePolicy = "drop",
         feedback_retention_days: int | None = None,

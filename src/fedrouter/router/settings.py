@@ -24,7 +24,8 @@ class RateWithFeedback(float):
 
 DEFAULT_MAX_EXPLORATION_RATE = 0.02
 DEFAULT_EXPLORATION_RATE = RateWithFeedback(0.02)
-DEFAULT_AUDIT_SIZE_MIB = 1024
+# Without `audit_size_mib`, a lone node's log may also take half of the space that is available to it.
+_BASE_AUDIT_SIZE_MIB = 1024
 DEFAULT_AUDIT_RETENTION_DAYS = 30
 # For this long, a node keeps what makes late feedback cheap and complete: indexes, and blends that were in force.
 FEEDBACK_WINDOW_SECONDS = 31 * 86400
@@ -62,7 +63,7 @@ class NodeSettings:
     max_exploration_rate: float = DEFAULT_MAX_EXPLORATION_RATE
     blend_path: Path | None = None
     prices: tuple[ModelSpec, ...] = ()  # What the firm pays. Only `Router` takes them.
-    audit_size_mib: int = DEFAULT_AUDIT_SIZE_MIB
+    audit_size_mib: int | None = None
     audit_retention_days: int = DEFAULT_AUDIT_RETENTION_DAYS
     on_audit_failure: AuditFailurePolicy = "drop"
     # Off by default. It bounds the disk use and the age of stored queries, but deletes acknowledged evaluations,
@@ -77,8 +78,9 @@ class NodeSettings:
             msgspec.convert(self.name, Name)
         except msgspec.ValidationError as error:
             raise InvalidInputError(f"name={self.name!r}, expected 1 to 128 printable characters") from error
-        for name in ("exploration_rate", "max_exploration_rate", "audit_size_mib"):
+        for name in ("exploration_rate", "max_exploration_rate"):
             check_type(name, getattr(self, name), Real)
+        check_type("audit_size_mib", self.audit_size_mib, Real | None)
         check_type("allowed_models", self.allowed_models, Collection | None)
         for model in self.allowed_models or ():
             check_type("an entry of allowed_models", model, str)
@@ -94,7 +96,7 @@ class NodeSettings:
                 f"exploration_rate={self.exploration_rate}, expected 0 to "
                 f"max_exploration_rate={min(self.max_exploration_rate, 1)}"
             )
-        if self.audit_size_mib < 1:
+        if self.audit_size_mib is not None and self.audit_size_mib < 1:
             raise InvalidInputError(f"audit_size_mib={self.audit_size_mib}, expected >= 1")
         check_type("feedback_retention_days", self.feedback_retention_days, int | None)
         check_type("audit_retention_days", self.audit_retention_days, int)
@@ -115,6 +117,10 @@ class NodeSettings:
                 if (credentials := load_credentials(self.credentials_path)).public_key == current.public_key:
                     return credentials
         return current
+
+    def get_audit_size(self) -> int:
+        """Return the bytes of audit records that the node keeps whatever its disk."""
+        return (self.audit_size_mib or _BASE_AUDIT_SIZE_MIB) << 20
 
     def get_blend_path(self) -> Path:
         return self.blend_path or self.data_directory / BLEND_FILE_NAME

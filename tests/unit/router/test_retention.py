@@ -229,15 +229,20 @@ def test_restarts_repeat_no_label_set(publisher, open_router, tmp_path):
     assert len((tmp_path / "data/audit/label-sets.1").read_bytes().strip().splitlines()) == 2
 
 
-@pytest.mark.xfail(strict=True, reason="The default size limit takes precedence over the retention")
-def test_default_settings_keep_two_hours_of_a_busy_node(open_node):
+@pytest.mark.parametrize(("free_gib", "deleted_count"), [(2.5, 0), (2, 1), (0, 2)])
+def test_default_settings_keep_two_hours_of_a_busy_node_if_as_much_space_stays_free(
+    open_node, monkeypatch, free_gib, deleted_count
+):
     node = open_node(30)
     for _ in range(3):
         node.run_round(3600)
     for segment in (segments := list_segments(node.directory))[:2]:
         os.truncate(segment.get_path(node.directory), 3600 * 1000 * 360)  # An hour at 1,000 decisions a second.
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: mock.Mock(free=int(free_gib * 2**30)))
+    for segment in segments:
+        os.utime(segment.get_path(node.directory), (node.time, node.time))
     DirectoryRetention(node.settings, node.state, node.tables).delete_old_files()
-    assert list_segments(node.directory) == segments
+    assert list_segments(node.directory) == segments[deleted_count:]
 
 
 @pytest.mark.xfail(strict=True, reason="Each deleted stream leaves its ID, so that a replay lists it as a gap")

@@ -18,7 +18,6 @@ from fedrouter.integrations.rules.capabilities import ModelSettings
 from fedrouter.integrations.rules.providers import ClientSettings
 from fedrouter.router.settings import (
     DEFAULT_AUDIT_RETENTION_DAYS,
-    DEFAULT_AUDIT_SIZE_MIB,
     DEFAULT_EXPLORATION_RATE,
     DEFAULT_MAX_EXPLORATION_RATE,
     AuditFailurePolicy,
@@ -89,7 +88,7 @@ class NodeOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_on
     exploration_rate: float = DEFAULT_EXPLORATION_RATE
     max_exploration_rate: float = DEFAULT_MAX_EXPLORATION_RATE
     blend_path: Path | None = None
-    audit_size_mib: int = DEFAULT_AUDIT_SIZE_MIB
+    audit_size_mib: int | None = None
     audit_retention_days: int = DEFAULT_AUDIT_RETENTION_DAYS
     on_audit_failure: AuditFailurePolicy = "drop"
     feedback_retention_days: int | None = None

@@ -139,18 +139,19 @@ def parse_segment_names(names: Iterable[str]) -> list[Segment]:
 
 def delete_old_segments(
     data_directory: Path, max_size: int, is_expired: Callable[[Segment, float], bool] = lambda *_: False,
-    may_rotate: Callable[[Segment], bool] = lambda _: True,
+    may_rotate: Callable[[Segment], bool] = lambda _: True, free_size: int | None = None,
 ) -> list[Segment]:  # fmt: skip
     """Delete the least recently written segments until `max_size` bytes are left. Return the others in that order.
 
     Also delete those for which `is_expired` holds, which gets the Unix time of the last write. Any other segment
-    stays unless `may_rotate` holds.
+    stays unless `may_rotate` holds. With the disk's `free_size`, the log may also be as large as the space it leaves.
     """
     statuses = {}
     for segment in list_segments(data_directory):
         with contextlib.suppress(FileNotFoundError):
             statuses[segment] = os.stat(f"{data_directory}/audit/{segment.get_name()}")
     total_size = sum(status.st_size for status in statuses.values())
+    max_size = max_size if free_size is None else max(max_size, (total_size + free_size) // 2)
     # Even after the clock was set back, a segment is deleted after the earlier ones of its stream.
     write_times, latest_times = {}, dict[str, int]()
     for segment, status in statuses.items():

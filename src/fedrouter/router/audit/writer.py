@@ -63,7 +63,7 @@ class AuditWriter:
         with contextlib.suppress(OSError):  # Unlike an empty file, a new directory needs free space.
             os.mkdir(self._directory, 0o700)
             inherit_owner(self._directory)
-        self._max_segment_size = min((settings.audit_size_mib << 20) // _SEGMENTS_PER_LOG, _MAX_SEGMENT_SIZE)
+        self._max_segment_size = min(settings.get_audit_size() // _SEGMENTS_PER_LOG, _MAX_SEGMENT_SIZE)
         self._erasure_log_path = settings.data_directory / ERASURE_LOG_FILE_NAME
         self._erased_labels = ErasedLabels(settings.data_directory)
         self._file: FileIO | None = None

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import shutil
 import time
 from collections import defaultdict
 from collections.abc import Collection
@@ -23,6 +24,8 @@ RETAINED_BLEND_COUNT = 2 * RETAINED_TABLE_COUNT
 _FIRST_EXPIRING_FORMAT_VERSION = 5
 _CHECK_INTERVAL_SECONDS = 3600
 _SENT_CHECK_INTERVAL_SECONDS = 60
+# A busy node starts a segment each second, and each check reads the status of all.
+_CHECKED_SEGMENTS_PER_SECOND = 1000
 
 
 class DirectoryRetention:
@@ -30,7 +33,7 @@ class DirectoryRetention:
         self._settings, self._state, self._tables = settings, state, tables
         self._directory = settings.data_directory
         self._change_times: list[int] = []
-        self._check_time = self._sent_check_time = 0.0
+        self._check_time = self._sent_check_time = self._resume_time = 0.0
         self._keys_by_segment: dict[Segment, TableKey | None] = {}
         self._attempted_keys: set[TableKey] = set()
 
@@ -40,6 +43,8 @@ class DirectoryRetention:
         Examining a month's segments takes a fraction of a second, so it needs a new file, upload or hour.
         """
         self._delete_sent_files()
+        if time.monotonic() < self._resume_time:
+            return
         directories = [self._directory / name for name in ("audit", "tables", "blends")]
         change_times = [path.stat().st_mtime_ns for path in directories if path.exists()]
         change_times.append(len(uploaded_segments or ()))
@@ -64,7 +69,12 @@ class DirectoryRetention:
         def may_rotate(segment: Segment) -> bool:
             return uploaded_segments is None or segment in uploaded_segments
 
-        segments = delete_old_segments(self._directory, self._settings.audit_size_mib << 20, is_expired, may_rotate)
+        is_only_copy = self._settings.audit_size_mib is None and uploaded_segments is None
+        free_size = shutil.disk_usage(self._directory).free if is_only_copy else None
+        segments = delete_old_segments(
+            self._directory, self._settings.get_audit_size(), is_expired, may_rotate, free_size
+        )
+        self._resume_time = time.monotonic() + len(segments) // _CHECKED_SEGMENTS_PER_SECOND
         self._keys_by_segment = {segment: self._get_key(segment) for segment in segments}
         self._state.set_word(AUDIT_START_MS, find_start_time_ms(self._directory, segments))
         versions = {self._state.get_word(ACTIVE_VERSION), *(segment.table_version for segment in segments)}
