@@ -41,14 +41,15 @@ def store_url(postgres_database_url):
 def start_gateways(services, upstream, store_url, tmp_path):
     """Each gateway has its own token, so only the store lets it read another's decision IDs."""
 
-    def start_gateways(names="ab", **settings):
+    def start_gateways(names="ab", is_ready=True, **settings):
         prices = {"base_url": upstream.url, "input_price": 0, "output_price": 5e5 * ANSWER_COST}
         settings = {"embedder": services.embedder, "upstreams": dict.fromkeys(services.models, prices)} | settings
         gateways = []
         for name in names:
             (tmp_path / name).mkdir(exist_ok=True)
             config_text = format_toml(SETTINGS | {"store_url": store_url} | settings)
-            gateways.append(stack.enter_context(run_gateway(tmp_path / name, services.federation, config_text)))
+            gateway = run_gateway(tmp_path / name, services.federation, config_text, is_ready=is_ready)
+            gateways.append(stack.enter_context(gateway))
         return gateways
 
     with contextlib.ExitStack() as stack:
@@ -320,3 +321,25 @@ def test_restored_store_gets_back_its_usage_and_grades_but_no_erased_one(start_g
     assert run_statement(store_url, "SELECT count(*) FROM feedback_keys") == [(1,)]
     wait_until(lambda: read_report() == expected_report)
     assert sum_costs(None, store_url) == 4 * ANSWER_COST and spend_budget(restarted) == 0
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_gateway_that_starts_in_an_outage_is_not_ready_while_it_refuses_calls(
+    start_gateways, postgres_server, store_url, is_killed
+):
+    """After an orderly stop the store expects no call, and after a kill the new worker has no lease."""
+    (gateway,) = start_gateways("a", **(settings := {"monthly_budget": 1000} if is_killed else {}))
+    fetch_decision(gateway)
+    if not is_killed:
+        gateway.process.terminate()
+        gateway.process.wait(60)
+    with stop_database(postgres_server, store_url):
+        if is_killed:
+            (worker := psutil.Process(gateway.process.pid).children()[0]).kill()
+            wait_until(lambda: not worker.is_running())
+        else:
+            (gateway,) = start_gateways("a", is_ready=False, **settings)
+        wait_until(lambda: "usage_failed" in gateway.http.get("/readyz", headers={"connection": "close"}).text)
+        assert gateway.http.get("/readyz").status_code == 503
+    wait_until(lambda: gateway.http.get("/readyz").is_success)
+    fetch_decision(gateway)

@@ -107,6 +107,7 @@ class GatewayApi:
 
     def _get_readiness(self) -> dict[str, object]:
         self._metrics.check_audit_logs()
+        self._router.usage.check_readiness()
         return {
             "sync_state": self._router.node.get_sync_state(),
             "failing_models": list(self._router.get_failing_models()),

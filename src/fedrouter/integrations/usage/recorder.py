@@ -113,11 +113,14 @@ class UsageRecorder:
         """Raise RetryLaterError unless the report would list a gap for calls that the store lacks."""
         if not (writer := self.start_syncing()).may_call and not writer.is_offline:
             await writer.wait_for_commit(writer.start_commit())
-        if not writer.may_call:
+        _check_registration(writer)
+
+    def check_readiness(self) -> None:
+        """Raise RetryLaterError if the worker has started without the store, and so would refuse every call."""
+        _check_registration(writer := self.start_syncing())
+        if self._firm_limits and not (writer.has_renewed or writer.can_renew()):
             raise RetryLaterError(
-                "this worker has not reached the firm store since an orderly stop, so its calls would be missing from "
-                "the report without a gap",
-                "usage_failed",
+                "this worker has no lease on monthly_budget until it reaches the firm store", "usage_failed"
             )
 
     async def reserve_budget(
@@ -353,6 +356,15 @@ class UsageRecorder:
         self._store.run(leases.update_controller, get_month(now), update_state)
         self.budget_cost_weight = state.get_cost_weight(budget)
         self._spent_point = state.month, recorded_cost + budget - state.spend
+
+
+def _check_registration(writer: Writer) -> None:
+    if not writer.may_call:
+        raise RetryLaterError(
+            "this worker has not reached the firm store since an orderly stop, so its calls would be missing from "
+            "the report without a gap",
+            "usage_failed",
+        )
 
 
 def _update_process_id() -> None:

@@ -48,7 +48,7 @@ class Writer:
         self._get_time = get_time
         self.open_entries: dict[str, LogEntry] = {}
         # Leases need the spend of earlier releases and of dead writers in the store.
-        self.may_lease = self.is_offline = False
+        self.may_lease = self.is_offline = self.has_renewed = False
         # A call that the store lacks must show as a gap. A lone store's report reads the logs instead.
         self.may_call, self._is_registered = not store.is_shared or has_open_writer(data_directory), False
         self._log = CallLog(data_directory, self.writer_id, has_reserve=not store.is_shared)
@@ -182,6 +182,7 @@ class Writer:
             if (error := _run_step(self._renew_leases)) is not None and not self._has_renewal_failed:
                 _logger.error("budget leases cannot be renewed", extra={"error": describe_error(error)})
             self._has_renewal_failed = error is not None
+            self.has_renewed |= error is None
 
     def _register_writer(self) -> None:
         """Only a log can close a dead writer and return its leases, so that exists before the store hears of it."""
