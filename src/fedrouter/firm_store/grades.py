@@ -8,7 +8,21 @@ import time
 from collections.abc import Callable, Collection, Mapping
 
 import msgspec
-from sqlalchemy import BigInteger, Column, Connection, Delete, Index, Table, Text, delete, or_, select, update
+from sqlalchemy import (
+    BigInteger,
+    Boolean,
+    Column,
+    Connection,
+    Delete,
+    Index,
+    Table,
+    Text,
+    delete,
+    false,
+    or_,
+    select,
+    update,
+)
 
 from fedrouter.firm_store import bulk, erasures
 from fedrouter.firm_store.erasure_filter import get_erased_set
@@ -19,6 +33,7 @@ from fedrouter.formats.key_files import KEY_SIZE
 
 TOPIC = Topic("grades", dependencies=(erasures.TOPIC,))
 CHUNK_ROW_COUNT = 1024
+_MAX_CLOCK_OFFSET_SECONDS = 3600
 _NO_LABEL, _SEVERAL_LABELS = 0, 1
 
 _grades = Table(
@@ -29,6 +44,8 @@ _grades = Table(
     Column("content", Text, nullable=False),
     # For erasures: the digests of the query ID and of the labels, or else _NO_LABEL or _SEVERAL_LABELS.
     *(Column(name, BigInteger, nullable=False, index=True) for name in ("query_id", "client", "matter")),
+    # The clocks disagreed about `write_time`, or the coordinator's was unknown.
+    Column("is_time_disputed", Boolean, nullable=False, server_default=false()),
     Index("grades_order", "chunk", "position"),
     Index("grades_write_time", "write_time"),
 )
@@ -56,11 +73,13 @@ def add_grades(
     connection: Connection,
     keys: Collection[str],
     select_rows: Callable[[Mapping[str, str], ErasedSet, Callable[[], bytes]], Mapping[str, str]],
+    coordinator_time: float,
     write_time: float | None = None,
 ) -> None:
     """`select_rows` gets the stored rows with `keys` and the erasures. It returns the rows to add, by key.
 
     Its last argument returns a feedback key. That is read in this transaction, so no restore leaves a row without it.
+    `write_time` is by this machine's clock, and by default the present.
     """
 
     def get_feedback_key() -> bytes:
@@ -75,10 +94,13 @@ def add_grades(
     ):
         chunk, size = connection.execute(_LAST_CHUNK).first() or (0, 0)
         chunk, size = (chunk + 1, 0) if size >= CHUNK_ROW_COUNT else (chunk, size)
-        # The later of two clocks dates the rows, so one slow clock cannot expire them.
-        row_time = int(write_time or max(time.time(), connection.execute(select(STORE_TIME)).scalar_one()))
+        # The latest clock dates the rows, so no slow clock can expire them.
+        now, store_time = time.time(), connection.execute(select(STORE_TIME)).scalar_one()
+        latest_time = max(now, store_time, coordinator_time)
+        row_time = int(latest_time - max(now - (write_time or now), 0))
+        is_disputed = latest_time > min(now, store_time, coordinator_time) + _MAX_CLOCK_OFFSET_SECONDS
         rows = [
-            (key, chunk, size + index, row_time, new_rows[key], *_compute_digests(new_rows[key]))
+            (key, chunk, size + index, row_time, new_rows[key], *_compute_digests(new_rows[key]), is_disputed)
             for index, key in enumerate(new_rows)
         ]
         bulk.insert_rows(connection, _grades, rows, "")
@@ -141,6 +163,17 @@ def delete_expired_grades(connection: Connection, expiry_time: float) -> int:
     """Delete a bounded number of the rows that were written before `expiry_time`, and return it."""
     keys = select(_grades.c.key).where(_grades.c.write_time < int(expiry_time)).limit(CHUNK_ROW_COUNT)
     return _delete_rows(connection, delete(_grades).where(_grades.c.key.in_(keys)))
+
+
+@TOPIC.procedure("exclusive", LONG_TIMEOUT_SECONDS)
+def correct_future_times(connection: Connection, coordinator_time: float) -> None:
+    """Date the rows of a clock that was ahead to the present.
+
+    A row on which the clocks agreed keeps its time, because all of them may be behind now.
+    """
+    now = int(max(time.time(), connection.execute(select(STORE_TIME)).scalar_one(), coordinator_time))
+    is_future = _grades.c.is_time_disputed & (_grades.c.write_time > now + _MAX_CLOCK_OFFSET_SECONDS)
+    connection.execute(update(_grades).where(is_future).values(write_time=now))
 
 
 @TOPIC.procedure("shared")

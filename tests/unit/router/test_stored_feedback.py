@@ -1,5 +1,6 @@
 """Grades in a shared firm store, and the client's copy of them."""
 
+import dataclasses
 import time
 from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
@@ -11,6 +12,8 @@ from fedrouter.client.grade_copy import get_copy_directory, update_grade_copy
 from fedrouter.errors import RetryLaterError
 from fedrouter.firm_store import decision_keys, grades
 from fedrouter.firm_store.core import FirmStore
+from fedrouter.router.feedback import stored
+from fedrouter.router.feedback.stored import StoredFeedback
 from fedrouter.router.in_process import Router
 from tests.support.cluster import wait_until
 from tests.support.firm_store import run_statement
@@ -97,6 +100,25 @@ def test_grades_of_a_node_with_a_slow_clock_do_not_expire(router, open_router, p
     router.close()
     router = open_router(store_url=postgres_database_url, feedback_retention_days=2)
     assert wait_until(lambda: (count := len(router.store.run(grades.read_chunk, 0))) < 3 and [count], 60) == [2]
+
+
+@pytest.mark.parametrize("days", [-400, 400])
+@pytest.mark.parametrize("clocks", ["node", "store", "coordinator", "node store"])
+def test_step_of_one_machines_clock_misdates_no_grade(router, postgres_database_url, clocks, days):
+    """One grade precedes the step, and one is made during it. The expiry runs during the step and after it."""
+    add_grades(router, 1)
+    feedback, seconds = StoredFeedback(dataclasses.replace(router.settings, feedback_retention_days=2)), 86_400 * days
+    offsets = {name: seconds * (name in clocks) for name in ("node", "store", "coordinator")}
+    with (
+        mock.patch.object(grades, "time", mock.Mock(time=lambda: time.time() + offsets["node"])),
+        mock.patch.object(grades, "STORE_TIME", grades.STORE_TIME + offsets["store"]),
+        mock.patch.object(stored, "read_stored_word", lambda *_: 1000 * (time.time() + offsets["coordinator"])),
+    ):
+        add_grades(router, 1, seed=1)
+        feedback.delete_expired_rows()
+    feedback.delete_expired_rows()
+    write_times = [row[0] for row in run_statement(postgres_database_url, "SELECT write_time FROM grades")]
+    assert write_times == [pytest.approx(time.time(), abs=600)] * 2
 
 
 def test_old_grades_expire(router, open_router, postgres_database_url):

@@ -30,7 +30,8 @@ from fedrouter.router.feedback.key_directory import KeyDirectory
 from fedrouter.router.feedback.keys import derive_secret_key
 from fedrouter.router.settings import NodeSettings
 from fedrouter.router.shared_store.sent_log import GRADES_DIRECTORY_NAME, SentLog, send_missing_lines
-from fedrouter.router.state.retention_clock import get_retention_time
+from fedrouter.router.state.retention_clock import get_retention_time, read_clock_offset
+from fedrouter.router.state.shared_state import COORDINATOR_TIME_MS, read_stored_word
 
 _IMPORT_STATE_NAME = "feedback-imported.v1.json"
 _IMPORT_ROW_COUNT = 256
@@ -96,8 +97,9 @@ class StoredFeedback:
                 sizes = msgspec.json.decode(state_path.read_bytes(), type=dict[str, int])
             for path in paths:
                 if sizes.get(key := f"{store_id} {path.name}") != (size := os.path.getsize(path)):
+                    write_time = path.stat().st_mtime + read_clock_offset(self._data_directory, path.name)
                     with path.open("rb") as file:
-                        self._import_rows(_parse_lines(file), path.stat().st_mtime)
+                        self._import_rows(_parse_lines(file), write_time)
                     sizes[key] = size
                     write_file_atomically(state_path, msgspec.json.encode(sizes))
 
@@ -138,14 +140,21 @@ class StoredFeedback:
             entries.extend((rows[index], lines[index]) for index in indices.values())
             return {key: lines[index].decode() for key, index in indices.items()}
 
-        self._store.run(grades.add_grades, [row.get_key() for row in rows], select_rows, write_time)
+        self._store.run(
+            grades.add_grades, [row.get_key() for row in rows], select_rows, self._read_coordinator_time(), write_time
+        )
         return errors, entries
 
     def delete_expired_rows(self) -> None:
         if days := self._retention_days:
+            self._store.run(grades.correct_future_times, self._read_coordinator_time())
             expiry_time = get_retention_time(self._data_directory) - 86_400 * days
             while self._store.run(grades.delete_expired_grades, expiry_time):
                 pass
+
+    def _read_coordinator_time(self) -> float:
+        """Until a coordinator has answered, this is far in the past."""
+        return (read_stored_word(self._data_directory, COORDINATOR_TIME_MS) or 0) / 1000
 
 
 class GradeSharing:
