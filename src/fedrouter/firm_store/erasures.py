@@ -84,6 +84,6 @@ def apply_stored_erasures(
     save_erasures(store, link_entries := list_link_entries(entries, erasable_stores))
     entries = [*entries, *link_entries]
     merged_entry = merge_entries(entries)
-    for erasable_store in erasable_stores:
+    for erasable_store in erasable_stores if merged_entry.has_records() else ():
         erasable_store.redact_records(merged_entry)
     store.run(complete_erasures, [entry.erasure_id for entry in entries])

@@ -90,6 +90,10 @@ class ErasureEntry(msgspec.Struct, frozen=True, kw_only=True, dict=True):
             decision_ids=self.decision_ids.union(decision_ids),
         )  # fmt: skip
 
+    def has_records(self) -> bool:
+        """Return False for an entry that has only texts, for which no store needs to be read."""
+        return bool(self.identifiers or self.decision_digests or self.decision_ids)
+
     def get_digests(self, *kinds: str) -> frozenset[int]:
         return frozenset(digest for kind, digest in self.identifiers if kind in kinds)
 
@@ -292,7 +296,8 @@ class ErasureLog:
         }
 
     def _redact_store(self, store: ErasableStore, entries_by_id: Mapping[str, ErasureEntry]) -> int:
-        record_count = store.redact_records(merge_entries(list(entries_by_id.values())))
+        merged_entry = merge_entries(list(entries_by_id.values()))
+        record_count = store.redact_records(merged_entry) if merged_entry.has_records() else 0
         with lock_directory(self.path.parent):
             erasures = self._read_erasures()
             for key, entry in entries_by_id.items():

@@ -8,13 +8,15 @@ import numpy as np
 import pytest
 
 import fedrouter
+from fedrouter.cli.client_delivery import ErasureSender
 from fedrouter.client.erasure.erase import erase_rows
 from fedrouter.client.ledger.state import WithholdReason
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.logs import open_log
 from fedrouter.embedders.cache import FILE_NAME
 from fedrouter.embedders.text_digest import compute_text_digests, find_erased_texts
-from fedrouter.formats.erasure_log import ErasedSet
+from fedrouter.formats.files import create_private_directory
+from fedrouter.router.erasure.log import open_erasure_log
 from tests.support.logs import create_legal_questions, serve_embeddings, write_config, write_json_lines
 from tests.unit.vocabulary.test_word_list import convert_to_feedback, create_rows
 
@@ -116,11 +118,12 @@ def test_feedback_that_repeats_an_erased_row_reaches_no_hosted_embedder(tmp_path
     assert not any("subsidiaries" in text for text in server.inputs)
 
 
-@pytest.mark.parametrize(
-    "is_repeated", [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="an erasure reads no log"))]
-)
-def test_erasure_log_for_the_judge_has_the_texts_that_were_unread_at_the_erasure(tmp_path, is_repeated):
-    texts = [row["query"] for row in erase_unread_rows(tmp_path, embedder="default")]
-    if is_repeated:
-        erase_rows(tmp_path / "state", {"client": ["Acme"]})
-    assert find_erased_texts(ErasedSet(LedgerStore(tmp_path / "state").erasure_log.read_entries()), texts).all()
+@pytest.mark.parametrize("is_hosted", [False, True])
+def test_erasure_log_for_the_judge_has_the_texts_that_were_unread_at_the_erasure(tmp_path, is_hosted):
+    with serve_embeddings(filter_words=True) as server:
+        options = {"log_config": write_config(tmp_path, server.config)} if is_hosted else {"embedder": "default"}
+        texts = [row["query"] for row in erase_unread_rows(tmp_path, **options)]
+    ErasureSender(tmp_path / "state", lambda: [create_private_directory(tmp_path / "node")], None, "").send_erasures()
+    erased_set = open_erasure_log(tmp_path / "node").get_erased_set()
+    assert find_erased_texts(erased_set, texts).all() and not erased_set.text_digests
+    assert not find_erased_texts(erased_set, [row["query"] for row in create_legal_rows(595, 0)]).any()

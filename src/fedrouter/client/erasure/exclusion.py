@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from fedrouter.client.identity.encoding import compute_signatures
 from fedrouter.client.identity.missing_queries import MAX_MISSING_DISTANCE, MissingQueries
-from fedrouter.client.identity.row_identifier import find_text_queries
+from fedrouter.client.identity.row_identifier import find_text_queries, key_text_digests
 from fedrouter.client.ledger.cells import count_current_rows
 from fedrouter.client.ledger.retirement import (
     add_feedback_copies,
@@ -20,6 +20,7 @@ from fedrouter.client.ledger.retirement import (
     find_frozen_sums,
     find_tagged_queries,
     find_unlabeled_evaluations,
+    record_erased_digests,
     withdraw_queries,
 )
 from fedrouter.client.ledger.state import DELETED_BIT, NO_INDEX, Ledger, WithholdReason
@@ -118,6 +119,7 @@ def withdraw_unembedded_queries(ledger: Ledger, source: LogSource) -> None:
     """Call after a pass. Find the released rows that got an erased label and have no cached vector."""
     if isinstance(source, FileLogSource) and len(digests := source.take_unembedded_digests()):
         ledger.require_all_records("an erased row has no vector")
+        record_erased_digests(ledger, key_text_digests(ledger, digests))
         queries = find_text_queries(ledger, digests)
         withdraw_queries(ledger, queries := queries[queries != NO_INDEX], WithholdReason.ERASED)
         retire_omitted_queries(ledger, queries)

@@ -66,10 +66,10 @@ class LedgerRecords:
 
     def redact_records(self, entry: ErasureEntry) -> int:
         header, record_count = self.ledger.header, self.find_records(entry).record_count
-        withdraw_queries(self.ledger, self.find_queries(entry), WithholdReason.ERASED)
         # Once the erased rows have left the log, only these digests keep a repeat of their text from a hosted embedder.
         text_digests = CacheRecords(self._cache_directories).find_records(entry).text_digests
         header.add_erasures([entry, ErasureEntry(text_digests=text_digests)])
+        withdraw_queries(self.ledger, self.find_queries(entry), WithholdReason.ERASED)
         if entry.identifiers and header.common_words:
             # A word may be frequent only in the erased rows. The next pass over a large log records the others again.
             header.common_words = b""

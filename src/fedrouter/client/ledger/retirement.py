@@ -30,7 +30,7 @@ from fedrouter.client.ledger.state import (
     is_in_last_release,
 )
 from fedrouter.embedders.text_digest import apply_digest_key
-from fedrouter.formats.erasure_log import ErasedSet
+from fedrouter.formats.erasure_log import ErasedSet, ErasureEntry
 from fedrouter.formats.identifiers import Identifier, IdentifierKind
 from fedrouter.numerics.arrays import Array
 
@@ -135,9 +135,21 @@ def add_erased_copies(ledger: Ledger, query_indices: Array) -> Array:
     return add_feedback_copies(ledger, np.concatenate(parts))
 
 
+def record_erased_digests(ledger: Ledger, keyed_digests: Array) -> None:
+    """Add an erasure entry for the texts that none has, such as those of rows that were unread at the erasure."""
+    header = ledger.header
+    known_digests = np.fromiter(ErasedSet(header.erasures).text_fingerprints, np.uint64)
+    new_digests = np.setdiff1d(
+        keyed_digests, np.append(known_digests, apply_digest_key(known_digests, header.text_key))
+    )
+    header.add_erasures([ErasureEntry().add_texts(filter(None, new_digests.tolist()), [header.text_key])])
+
+
 def withdraw_queries(ledger: Ledger, query_indices: Array, reason: WithholdReason) -> None:
     """Call `erase_frozen_sums`, and keep the queries out of all later sums too."""
     if reason == WithholdReason.ERASED and len(query_indices):
+        records = ledger.text_digests.values
+        record_erased_digests(ledger, records["hash"][np.isin(records["query"], query_indices)])
         query_indices = add_erased_copies(ledger, query_indices)
     ledger.withhold_queries(query_indices, reason)
     erase_frozen_sums(ledger, query_indices)
