@@ -1,13 +1,16 @@
-# A prompt's hash stays in the shared store after an erasure
+# A prompt's hash stayed in the shared store after an erasure
 
 **Found by** an independent tester.
 
 **How it showed.** After `client erase`, `conversation_turns` still confirmed an exact guess of the erased prompt.
 
-**Cause.** A turn has no label, and expires after a day.
+**Cause.** A turn had no label, and expired after a day.
 
-**Fix.** Open. Deleting every such turn at an erasure would cost all conversations their prompt cache. A label's digest in each turn needs a scan of a day's turns or an index on the busiest table, and a check at each write. Starting the hash from the label's erasable secret looks best, and was not built.
+**Fix.** A turn whose key depends on a prompt now has its decision's ID. An erasure already resolves each client or matter to decisions, and deletes their turns. A turn that arrives after its decision's erasure is dropped.
 
-**Cost.** None so far.
+The column has no index, because the table is the busiest and an erasure is rare: it scans a day's turns once for each 100,000 decisions. Deleting every such turn would cost all conversations their prompt cache.
+A label's digest in the turn, or as the hash's seed, would miss an erasure by decision ID.
 
-**Test.** `test_erasure_removes_the_hash_of_a_prompt`, an expected failure.
+**Cost.** About 25 bytes in a turn. An erased conversation may change its model on another gateway. A request that is made after the erasure keeps its hash for a day, or its tool calls could not be continued.
+
+**Test.** `test_erasure_removes_the_hash_of_a_prompt`.

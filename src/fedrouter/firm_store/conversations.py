@@ -7,7 +7,9 @@ from msgspec.structs import astuple
 from sqlalchemy import BigInteger, Column, Connection, Double, Engine, Table, Text, delete, select
 
 from fedrouter.firm_store import bulk
-from fedrouter.firm_store.topic import Script, Topic
+from fedrouter.firm_store.topic import LONG_TIMEOUT_SECONDS, Script, Topic
+from fedrouter.formats.erasure_log import ErasedSet
+from fedrouter.formats.identifiers import hash_short_decision_ids
 from fedrouter.formats.usage import Turn
 
 TOPIC = Topic("conversations")
@@ -24,6 +26,8 @@ turns = Table(
     Column("time", Double, nullable=False),
     Column("expiry_time", BigInteger, nullable=False, index=True),
     Column("owner", BigInteger, nullable=False, server_default="0"),
+    # Only an erasure searches it, so it has no index.
+    Column("decision_id", Text, nullable=False, server_default=""),
 )
 # A recovered log, or one that has waited for the store, can be older than the row.
 _REPLACE_OLDER = (
@@ -61,6 +65,22 @@ def _create_lookup_script(engine: Engine, keys: Collection[int]) -> Script[dict[
 
 
 find_turns.create_script = _create_lookup_script
+
+
+def omit_erased_turns(new_turns: Sequence[Turn], erased_set: ErasedSet) -> Sequence[Turn]:
+    """An answer can end after the erasure of its decision."""
+    if not (erased_digests := erased_set.get_digests("query_id")):
+        return new_turns
+    digests = hash_short_decision_ids([turn.decision_id for turn in new_turns])
+    return [turn for turn, digest in zip(new_turns, digests, strict=True) if digest not in erased_digests]
+
+
+@TOPIC.procedure("read", LONG_TIMEOUT_SECONDS)
+def find_decision_keys(connection: Connection, decision_ids: Collection[str]) -> list[int]:
+    """This scans the table."""
+    return list(
+        connection.scalars(select(turns.c.key).where(bulk.is_in(connection, turns.c.decision_id, decision_ids)))
+    )
 
 
 def delete_expired_turns(connection: Connection, now: float, max_count: int) -> int:

@@ -183,13 +183,13 @@ def _create_batch_script(engine: Engine, batch: Batch, node: str, sequence: int,
     records_by_id = _index_records(batch.records, lambda: erased_set)
     new_totals = sum_records(records_by_id.values())
     inserts = (
-        conversations.create_turn_insert(batch.turns),
+        conversations.create_turn_insert(conversations.omit_erased_turns(batch.turns, erased_set)),
         bulk.Insert(records, _list_rows(records_by_id), ""),
         _create_spend_insert(batch.writer_id, new_totals, records_by_id.values()),
         _create_totals_insert(new_totals, batch.get_shard()),
     )
     statements: list[Statement] = [(_HEARTBEATS["postgresql"], (batch.writer_id, node, sequence, int(is_complete)))]
-    statements += [assertion] * _has_labels(batch.records)
+    statements += [assertion] * (bool(batch.turns) or _has_labels(batch.records))
     return Script([*statements, *(insert.format_for_postgres() for insert in inserts if insert.rows)], lambda _: None)
 
 
@@ -199,7 +199,9 @@ add_live_batch.create_script = _create_batch_script
 @TOPIC.procedure("shared")
 def add_batch(connection: Connection, batch: Batch) -> None:
     """Of several records with one ID, the first counts, unless it is an estimate and a later one is not."""
-    conversations.add_turns(connection, batch.turns)
+    has_prompts = any(turn.decision_id for turn in batch.turns)
+    erased_set = get_erased_set(connection) if has_prompts else ErasedSet()
+    conversations.add_turns(connection, conversations.omit_erased_turns(batch.turns, erased_set))
     if not batch.records:
         return
     new_records, old_totals = insert_records(connection, batch.records), []

@@ -5,7 +5,7 @@ from collections.abc import Collection, Sequence
 
 from sqlalchemy import ColumnElement, Connection, Table, delete, select, text, update
 
-from fedrouter.firm_store import bulk
+from fedrouter.firm_store import bulk, conversations
 from fedrouter.firm_store.core import FirmStore
 from fedrouter.firm_store.topic import LONG_TIMEOUT_SECONDS
 from fedrouter.firm_store.usage import (
@@ -22,7 +22,7 @@ from fedrouter.formats.erasure_log import ErasedSet, ErasureEntry, StoreMatches,
 from fedrouter.formats.identifiers import Identifier, parse_labels
 from fedrouter.formats.usage import compute_decision_digest, get_record_decision_id
 
-_CHANGE_ROW_COUNT = 5000
+_CHANGE_ROW_COUNT, _SCAN_DECISION_COUNT = 5000, 100_000
 # A decision with any record has one of these, and all of its records have the same labels.
 _ID_SUFFIXES = "", "-all", "-judge"
 _PREFIXES = ", ".join(LABEL_PREFIXES)
@@ -68,11 +68,19 @@ class UsageLabels:
         self._store.run(_wait_for_writers)
         # A decision's first record goes last, because after a kill it leads to the others.
         decision_ids = sorted((row[0] for row in self._find_rows(entry)), reverse=True)
+        self._delete_prompt_hashes(list(entry.decision_ids.union(map(get_record_decision_id, decision_ids))))
         pages = (
             decision_ids[start : start + _CHANGE_ROW_COUNT] for start in range(0, len(decision_ids), _CHANGE_ROW_COUNT)
         )
         record_count = sum(self._store.run(_remove_record_labels, page) for page in pages)
         return record_count + self._store.run(_remove_total_labels, ErasureEntry(identifiers=entry.identifiers))
+
+    def _delete_prompt_hashes(self, decision_ids: list[str]) -> None:
+        """A hash would confirm a guess of its prompt."""
+        for start in range(0, len(decision_ids), _SCAN_DECISION_COUNT):
+            keys = self._store.run(conversations.find_decision_keys, decision_ids[start : start + _SCAN_DECISION_COUNT])
+            for offset in range(0, len(keys), _CHANGE_ROW_COUNT):
+                self._store.run(_delete_turns, keys[offset : offset + _CHANGE_ROW_COUNT])
 
     def _find_rows(self, entry: ErasureEntry) -> list[LabeledRow]:
         prefixes = self._store.run(_list_label_prefixes)
@@ -157,6 +165,11 @@ def _find_totals(connection: Connection, entry: ErasureEntry) -> list[UsageTotal
     is_selected &= bulk.is_in(connection, totals.c.matter, {matter for _, matter in labels})
     rows = connection.execute(select(totals).where(is_selected))
     return [UsageTotal(*row[1:]) for row in rows if (row.client, row.matter) in labels]
+
+
+@TOPIC.procedure("exclusive", LONG_TIMEOUT_SECONDS)
+def _delete_turns(connection: Connection, keys: list[int]) -> None:
+    connection.execute(delete(conversations.turns).where(bulk.is_in_index(connection, conversations.turns.c.key, keys)))
 
 
 @TOPIC.procedure("exclusive", LONG_TIMEOUT_SECONDS)

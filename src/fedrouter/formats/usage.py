@@ -114,7 +114,8 @@ class UsageRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
 class Turn(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """`model` answered the request that `key`, a signed 64-bit hash, identifies. Times are in Unix seconds.
 
-    `owner` is a hash of the caller's key ID, or 0 in a turn that was stored without one.
+    `owner` is a hash of the caller's key ID, or 0 in a turn that was stored without one. `decision_id` is the
+    short ID of the request, if `key` depends on its prompt.
     """
 
     key: int
@@ -124,6 +125,7 @@ class Turn(msgspec.Struct, frozen=True, array_like=True, gc=False):
     time: float
     expiry_time: int
     owner: int = 0
+    decision_id: str = ""
 
 
 def create_free_record(outcome: Outcome, model: str, provider: str, client: str, matter: str) -> UsageRecord:

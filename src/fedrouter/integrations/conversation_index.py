@@ -65,8 +65,9 @@ class ConversationIndex:
         return None if model_hash is None else self._models_by_hash.get(model_hash)
 
     def record_turn(
-        self, token_counts: Mapping[int, int], id_keys: Collection[int], model: str, tag: int = 0, owner: int = 0
-    ) -> None:
+        self, token_counts: Mapping[int, int], id_keys: Collection[int], model: str, tag: int = 0, owner: int = 0,
+        decision_id: str = "",
+    ) -> None:  # fmt: skip
         """`id_keys` are those of `token_counts` that depend on no prompt. `UsageRecorder.flush_records` covers this."""
         uptime, model_bits = time.monotonic(), self._hashes_by_model[model] << 32
         logged_turns, other_turns = [], []
@@ -79,7 +80,7 @@ class ConversationIndex:
                 self._entries.set_value(key ^ _OWNER_KEY_MASK, owner, uptime)
                 logged_turns.append(self._create_turn(key, model, token_count, tag, RETENTION_SECONDS, owner))
             elif self._store.is_shared:
-                other_turns.append(self._create_turn(key, model, token_count, tag, _PROMPT_KEY_SECONDS, 0))
+                other_turns.append(self._create_turn(key, model, token_count, tag, _PROMPT_KEY_SECONDS, 0, decision_id))
         if logged_turns or other_turns:
             self._usage.append_turns(logged_turns, other_turns)
 
@@ -157,10 +158,17 @@ class ConversationIndex:
         self._entries.close()
 
     def _create_turn(
-        self, key: int, model: str, token_count: int, tag: int, retention_seconds: int, owner: int
+        self,
+        key: int,
+        model: str,
+        token_count: int,
+        tag: int,
+        retention_seconds: int,
+        owner: int,
+        decision_id: str = "",
     ) -> Turn:
         now = self._usage.get_time()
-        return Turn(_to_signed(key), model, token_count, tag, now, int(now) + retention_seconds, owner)
+        return Turn(_to_signed(key), model, token_count, tag, now, int(now) + retention_seconds, owner, decision_id)
 
     def _find_local_turn(self, key: int) -> PreviousTurn | None:
         if (entry := self._entries.get_entry(key)) and (model := self._models_by_hash.get(entry[0] >> 32)):

@@ -327,8 +327,9 @@ class RoutedRequest(BudgetedChoice):
                 stored_tokens = self._count_stored_tokens(stored_tokens, answer)
             token_counts |= dict.fromkeys((*compute_identifier_keys(identifiers, key), *durable_keys), stored_tokens)
         self._owner.conversations.record_turn(
-            token_counts, durable_keys, attempt.decision.model, self.conversation_tag, self._turn_owner
-        )
+            token_counts, durable_keys, attempt.decision.model, self.conversation_tag, self._turn_owner,
+            attempt.decision.decision_id.partition(".")[0],
+        )  # fmt: skip
         if identifiers and answer is None:
             self._owner.conversations.publish_turns()
 

@@ -8,6 +8,10 @@ import uuid
 import psutil
 import pytest
 
+from fedrouter.firm_store import usage
+from fedrouter.firm_store.core import FirmStore
+from fedrouter.formats.identifiers import get_short_decision_id
+from fedrouter.formats.usage import Turn
 from tests.integration.gateway.test_judge import count_outcomes, encode_reply
 from tests.support.cluster import run_command, wait_until
 from tests.support.firm_store import run_statement, stop_database
@@ -75,10 +79,23 @@ def test_erasure_of_a_decision_takes_its_requests_failed_attempt(
     assert report["audit_record_count"] == 2
 
 
-@pytest.mark.xfail(strict=True, reason="a turn has no label, so it stays until it expires")
 def test_erasure_removes_the_hash_of_a_prompt(start_gateway, services, postgres_server):
+    def list_decisions():
+        return [row[0] for row in run_statement(store_url, "SELECT decision_id FROM conversation_turns")]
+
+    def create_decision(client):
+        completion = create_completion(gateway, content=f"Draft a lease for {client}", routing={"client": client})
+        return get_short_decision_id(completion.fedrouter["decision_id"])
+
     store_url = postgres_server.create_database()
     with start_gateway({services.models[0]: {"base_url": services.upstream.url}}, store_url=store_url) as gateway:
-        create_completion(gateway, routing={"client": "Roe"})
+        erased_id, other_id = map(create_decision, ("Roe", "Acme"))
+        wait_until(lambda: sorted(list_decisions()) == sorted([erased_id, other_id]))
         run_command("client", "erase", "--client=Roe", "--unattributed=keep", f"--store-url={store_url}", "--json")
-        assert run_statement(store_url, "SELECT count(*) FROM conversation_turns") == [(0,)]
+        assert list_decisions() == [other_id]
+    # Its answer might have ended only now, or its gateway been cut off from the store.
+    batch = usage.Batch("late", (), [Turn(1, "model", 1, 0, 1.0, 2**40, 0, erased_id)])
+    with FirmStore(store_url) as store:
+        for _ in range(2):  # The first call reads the erasures, and the second assumes them.
+            store.run(usage.add_live_batch, batch, "node", 0, True)
+    assert list_decisions() == [other_id]
