@@ -79,7 +79,7 @@ def test_erasure_of_a_decision_takes_its_requests_failed_attempt(
     assert report["audit_record_count"] == 2
 
 
-def test_erasure_removes_the_hash_of_a_prompt(start_gateway, services, postgres_server):
+def test_erasure_removes_the_hash_of_a_prompt(start_gateway, services, upstream, postgres_server):
     def list_decisions():
         return [row[0] for row in run_statement(store_url, "SELECT decision_id FROM conversation_turns")]
 
@@ -88,7 +88,7 @@ def test_erasure_removes_the_hash_of_a_prompt(start_gateway, services, postgres_
         return get_short_decision_id(completion.fedrouter["decision_id"])
 
     store_url = postgres_server.create_database()
-    with start_gateway({services.models[0]: {"base_url": services.upstream.url}}, store_url=store_url) as gateway:
+    with start_gateway({services.models[0]: {"base_url": upstream.url}}, store_url=store_url) as gateway:
         erased_id, other_id = map(create_decision, ("Roe", "Acme"))
         wait_until(lambda: sorted(list_decisions()) == sorted([erased_id, other_id]))
         run_command("client", "erase", "--client=Roe", "--unattributed=keep", f"--store-url={store_url}", "--json")

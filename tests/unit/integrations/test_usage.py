@@ -41,7 +41,10 @@ from fedrouter.integrations.usage.reading import list_totals, ship_logs
 from fedrouter.integrations.usage.recorder import UsageRecorder
 from fedrouter.integrations.usage.report import create_report
 from fedrouter.policy.decision import MAX_COST_WEIGHT
-from fedrouter.router.erasure.log import open_erasure_log
+from fedrouter.router.erasure.follower import finish_erasures
+from fedrouter.router.erasure.log import exchange_erasures, open_erasure_log
+from fedrouter.router.shared_store.sent_log import USAGE_DIRECTORY_NAME
+from fedrouter.router.shared_store.sent_usage import redact_sent_usage
 from fedrouter.router.state.retention_clock import RETENTION_CLOCK
 from tests.support.cluster import wait_until
 from tests.support.routing import fail_writing
@@ -226,8 +229,10 @@ def test_erasure_leaves_no_label_and_keeps_the_total(directory, firm_store, stor
     assert [labels.redact_records(entry) for _ in range(2)] == [2, 0]
     report = create_report(directory, "2027-02", store_url=store_url)
     assert {row.client: row.cost for row in report.clients} == {"=<b>Beta": 3, "": 0.75}
+    assert redact_sent_usage(directory, entry) == 2 * (directory / USAGE_DIRECTORY_NAME).exists()
     content = read_files(directory)
-    assert (b"Beta" in content) != firm_store.is_shared and b"Acme" not in content and b"lease" not in content
+    has_copy = not firm_store.is_shared or (directory / USAGE_DIRECTORY_NAME).exists()
+    assert (b"Beta" in content) == has_copy and b"Acme" not in content and b"lease" not in content
 
 
 def test_erasure_reaches_the_totals_of_expired_records(firm_store, tmp_path):
@@ -242,6 +247,9 @@ def test_answer_that_ends_after_an_erasure_loses_its_labels(firm_store, store_ur
     write_records(firm_store, tmp_path, RECORDS)
     report = create_report(tmp_path, "2027-02", store_url=store_url)
     assert {row.client: row.cost for row in report.clients} == {"=<b>Beta": 3, "": 0.75}
+    if firm_store.is_shared:  # The node's follower does this for the sent log.
+        exchange_erasures(firm_store, tmp_path)
+        finish_erasures(tmp_path)
     assert b"Acme" not in (content := read_files(tmp_path)) and b"lease" not in content
 
 
