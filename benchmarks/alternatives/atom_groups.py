@@ -17,7 +17,7 @@ from benchmarks.policy.legal_text import score_table
 from fedrouter.numerics.clustering import compute_cluster_means
 from fedrouter.policy import builder
 from fedrouter.policy.builder import atoms
-from fedrouter.policy.builder.atoms import dictionary
+from fedrouter.policy.builder.atoms import dictionary, encoding
 from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.simulation.legal import LegalWorld
 from fedrouter.simulation.workers import create_worker_pool
@@ -27,6 +27,7 @@ _RANK = 48
 
 def find_firm_directions(codes, firms, sizes, _max_count) -> np.ndarray:
     """Return the directions [A, R] of the `codes` along which firms differ most, relative to single centroids."""
+    codes.sum_duplicates()
     variances = (codes * codes).mean(axis=0)
     scales = 1 / np.sqrt(variances + variances.mean())
     means, labels = compute_cluster_means(codes.toarray(), firms, sizes)
@@ -38,7 +39,10 @@ def find_firm_directions(codes, firms, sizes, _max_count) -> np.ndarray:
 
 DESIGNS = {
     "The builder": [],
-    "Firm directions instead of groups": [(atoms, "_group_atoms", find_firm_directions), (atoms, "_GROUP_OVERLAP", -1)],
+    "Firm directions instead of groups": [
+        (encoding, "_group_atoms", find_firm_directions),
+        (atoms, "_GROUP_OVERLAP", -1),
+    ],
     "No correction by the cells": [(atoms, "_CORRECTION_VARIANCE", 1e-8)],
     "Only differences within a source": [(atoms, "_MIN_SOURCE_VARIANCE", 1e3)],
     "Only the regions' centers": [(dictionary, "_CYCLE_COUNT", 0)],
@@ -46,7 +50,7 @@ DESIGNS = {
     "Synonyms count twice": [(atoms, "_GROUP_OVERLAP", -1)],
     "Half present at half the height": [(atoms, "_HALF_HEIGHT", 0.5), (atoms, "_ABSENCE_LOG_ODDS", 0)],
     "Twelve steps and half the prior variance": [
-        (atoms, "_ENCODING", (12, 0.1)),
+        (encoding, "_ENCODING", (12, 0.1)),
         (atoms, "_CORRECTION_VARIANCE", 0.03),
     ],
     "Atoms of one or two firms": [(dictionary, "_MIN_CODE", -1)],
@@ -64,12 +68,14 @@ def main() -> None:
     with create_worker_pool(arguments.workers) as executor:
         case.fill_cache(executor)
 
-    def compare_designs(table, *inputs):
+    def compare_designs(table, evidence, _encoding, damping, settings, executor):
+        regions = table.arrays.region_centers, table.arrays.region_weights
         for name, patches in DESIGNS.items():
             with ExitStack() as stack:
                 for entry in patches:
                     stack.enter_context(patch.object(*entry))
-                data = atoms.add_atom_arrays(table, *inputs)
+                codes = encoding.encode_centroids(evidence, (), settings, executor, *regions)
+                data = atoms.add_atom_arrays(table, evidence, codes, damping, settings, executor)
             score = score_table(RoutingTable(data), case.queries, case.load_embeddings("current"))
             print(f"| {name} | {1000 * score.mean_regret:.1f} |", flush=True)
         return table

@@ -16,7 +16,7 @@ from scipy.special import expit, logit, softmax
 from benchmarks.alternatives.text_features import get_embedder, normalize_rows, tokenize_questions
 from benchmarks.policy.legal_cache import LegalCase
 from fedrouter import build_table
-from fedrouter.policy.builder.atoms.dictionary import pursue_atoms
+from fedrouter.policy.builder.atoms.pursuit import pursue_atoms
 from fedrouter.simulation.legal import LegalWorld
 from fedrouter.simulation.models import POOL_SIZE
 from fedrouter.simulation.scoring import COST_WEIGHTS

@@ -167,7 +167,9 @@ class Summary:
         unlisted_sums = self._compute_unlisted_sums() if len(self.period_sums) else totals
         indices = np.flatnonzero(unlisted_sums[0])
         entries = np.zeros(len(indices) + len(self.period_sums), PERIOD_SUM_DTYPE)
-        unlisted, entries[len(indices) :] = entries[: len(indices)], self.period_sums
+        # NumPy would copy records one field at a time.
+        raw_dtype, unlisted = f"V{PERIOD_SUM_DTYPE.itemsize}", entries[: len(indices)]
+        entries.view(raw_dtype)[len(indices) :] = self.period_sums.view(raw_dtype)
         unlisted["centroid"], unlisted["model"] = np.divmod(indices, len(self.models))
         for name, values in zip(("count", "quality", "cost"), unlisted_sums, strict=True):
             unlisted[name] = values.take(indices)
@@ -187,10 +189,11 @@ class Summary:
 
     def _compute_unlisted_sums(self) -> tuple[NDArray[Any], NDArray[Any], NDArray[Any]]:
         """Return the counts, quality sums and cost sums [k, model_count] that `period_sums` does not cover."""
-        entries = self.period_sums[is_in_totals(self.period_sums)]
+        entries, rows = self.period_sums, np.flatnonzero(is_in_totals(self.period_sums))
+        cells = entries["centroid"][rows].astype(np.intp) * len(self.models) + entries["model"][rows]
         counts, quality_sums, cost_sums = self.counts.copy(), self.quality_sums.copy(), self.cost_sums.copy()
         for name, totals in (("count", counts), ("quality", quality_sums), ("cost", cost_sums)):
-            np.subtract.at(totals, (entries["centroid"], entries["model"]), entries[name])
+            np.subtract.at(totals.ravel(), cells, entries[name][rows])
         # Clipping removes the rounding errors of the subtraction.
         return counts, np.clip(quality_sums, 0, counts), np.clip(cost_sums, 0, counts * MAX_MEAN_COST)
 

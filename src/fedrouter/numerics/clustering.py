@@ -5,15 +5,17 @@ Work is split into chunks of a fixed size, so the result does not depend on the 
 
 from collections.abc import Callable
 from concurrent.futures import Executor
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
 from scipy import sparse
 
+ResultT = TypeVar("ResultT")
+
 # The scores of one chunk fit in a 2 MiB cache.
 _CHUNK_SCORE_COUNT = 1 << 19
-_TASK_ROW_COUNT = 4096
+TASK_ROW_COUNT, _MAX_SERIAL_ROW_COUNT = 4096, 32768
 # Each seeding step adds this fraction of the centers chosen so far.
 _SEEDING_GROWTH = 0.3
 
@@ -25,14 +27,18 @@ class Clustering(NamedTuple):
     labels: NDArray[np.intp]
 
 
-def run_on_chunks(function: Callable[[slice], None], row_count: int, executor: Executor | None) -> None:
+def run_on_chunks(
+    function: Callable[[slice], ResultT], row_count: int, executor: Executor | None, chunk_size: int = TASK_ROW_COUNT
+) -> list[ResultT]:
     """Call `function` on consecutive slices of `row_count` rows, in parallel if there is an executor."""
-    chunks = [slice(start, min(start + _TASK_ROW_COUNT, row_count)) for start in range(0, row_count, _TASK_ROW_COUNT)]
-    list((executor.map if executor and len(chunks) > 1 else map)(function, chunks))
+    chunks = [slice(start, min(start + chunk_size, row_count)) for start in range(0, row_count, chunk_size)]
+    return list((executor.map if executor and len(chunks) > 1 else map)(function, chunks))
 
 
-def compute_squared_norms(points: NDArray[Any]) -> NDArray[Any]:
-    return np.asarray(np.einsum("ij,ij->i", points, points))
+def compute_squared_norms(points: NDArray[Any], executor: Executor | None = None) -> NDArray[Any]:
+    if executor is None or len(points) <= TASK_ROW_COUNT:
+        return np.asarray(np.einsum("ij,ij->i", points, points))
+    return np.concatenate(run_on_chunks(lambda rows: compute_squared_norms(points[rows]), len(points), executor))
 
 
 def find_nearest_centers(
@@ -56,7 +62,7 @@ def _search_centers(
     """Return each point's nearest center, and the squared distance to it minus the point's squared norm."""
     labels, distances = np.empty(len(points), np.intp), np.empty(len(points), np.float32)
     squared_norms, scaled_centers = compute_squared_norms(centers), np.ascontiguousarray(-2 * centers.T)
-    chunk_row_count = min(max(_CHUNK_SCORE_COUNT // len(centers), 256), _TASK_ROW_COUNT)
+    chunk_row_count = min(max(_CHUNK_SCORE_COUNT // len(centers), 256), TASK_ROW_COUNT)
 
     def assign_rows(rows: slice) -> None:
         for start in range(rows.start, rows.stop, chunk_row_count):
@@ -76,13 +82,21 @@ def create_membership_matrix(labels: NDArray[Any], label_count: int, weights: ND
     return sparse.csc_array((entries, labels, np.arange(len(labels) + 1)), shape=(label_count, len(labels)))
 
 
-def compute_cluster_means(points: NDArray[np.float32], labels: NDArray[np.intp], weights: NDArray[Any]) -> Clustering:
+def compute_cluster_means(
+    points: NDArray[np.float32], labels: NDArray[np.intp], weights: NDArray[Any], executor: Executor | None = None
+) -> Clustering:
     """Return the weighted mean of each nonempty cluster, with `labels` renumbered in order. `weights` are positive."""
     totals = np.bincount(labels, weights)
     is_used = totals > 0
     new_labels = (np.cumsum(is_used) - 1)[labels]
     shares = (weights / totals[labels]).astype(np.float32)
-    return Clustering(create_membership_matrix(new_labels, int(is_used.sum()), shares) @ points, new_labels)
+    membership = create_membership_matrix(new_labels, int(is_used.sum()), shares)
+    if executor is None or len(points) <= _MAX_SERIAL_ROW_COUNT:
+        return Clustering(membership @ points, new_labels)
+    # Each mean still adds its points in their order.
+    membership, chunk_size = membership.tocsr(), 1 + membership.shape[0] * TASK_ROW_COUNT * 2 // len(points)
+    parts = run_on_chunks(lambda rows: membership[rows] @ points, membership.shape[0], executor, chunk_size)
+    return Clustering(np.concatenate(parts), new_labels)
 
 
 def center_clusters(values: NDArray[Any], labels: NDArray[np.intp], weights: NDArray[Any]) -> NDArray[Any]:
@@ -111,12 +125,12 @@ def fit_clusters(
     labels = _seed_labels(
         points, cluster_count, seeding_weights, initial_centers, np.random.default_rng(seed), executor
     )
-    clustering = compute_cluster_means(points, labels, weights)
+    clustering = compute_cluster_means(points, labels, weights, executor)
     for _ in range(iteration_count - 1):
         labels = assign_clusters(points, clustering.centers, executor)
         if np.array_equal(labels, clustering.labels):
             break
-        clustering = compute_cluster_means(points, labels, weights)
+        clustering = compute_cluster_means(points, labels, weights, executor)
     return clustering
 
 
@@ -132,7 +146,7 @@ def _seed_labels(
     if initial_centers is None or len(initial_centers) == 0:
         initial_centers = points[rng.choice(len(points), 1, p=weights / weights.sum())]
     labels, distances = _search_centers(points, initial_centers, executor)
-    center_count, squared_norms = len(initial_centers), compute_squared_norms(points)
+    center_count, squared_norms = len(initial_centers), compute_squared_norms(points, executor)
     while center_count < cluster_count:
         potentials = weights * np.maximum(squared_norms + distances, 0)
         batch_size = min(

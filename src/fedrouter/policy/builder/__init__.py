@@ -7,8 +7,8 @@ on the previous table: changed models and exploration. `tasks` and `atoms` add t
 but not to their means.
 """
 
-from collections.abc import Iterable, Mapping
-from concurrent.futures import Executor, ThreadPoolExecutor
+from collections.abc import Iterable, Mapping, Sequence
+from concurrent.futures import Executor, Future
 from dataclasses import replace
 from functools import partial
 from itertools import compress
@@ -18,34 +18,43 @@ import msgspec
 import numpy as np
 from threadpoolctl import threadpool_limits
 
-from fedrouter.errors import InvalidInputError
+from fedrouter.errors import InvalidInputError, InvalidSummaryError
 from fedrouter.formats.federation import ModelSpec, compute_next_identifier, get_time_ms, parse_model_pool
 from fedrouter.formats.signatures import SIGNATURE_SIZE, compute_digest
 from fedrouter.formats.summary import Summary
-from fedrouter.formats.table import TableData, TableHeader
+from fedrouter.formats.table import ModelChange, TableData, TableHeader
 from fedrouter.formats.tasks import parse_tasks
+from fedrouter.numerics.arrays import Array
+from fedrouter.numerics.compilation import wait_for_compilation
 from fedrouter.numerics.cores import count_usable_cores
-from fedrouter.policy.builder.assembly import assemble_arrays
+from fedrouter.numerics.task_pool import TaskPool
+from fedrouter.policy.builder.assembly import assemble_arrays, compute_region_weights
 from fedrouter.policy.builder.atoms import add_atom_arrays
-from fedrouter.policy.builder.evidence import Evidence, stack_summaries
+from fedrouter.policy.builder.atoms.encoding import encode_centroids
+from fedrouter.policy.builder.atoms.pursuit import load_pursuit
+from fedrouter.policy.builder.evidence import Evidence, sort_summaries, stack_summaries
 from fedrouter.policy.builder.incremental import IncrementalUpdate
 from fedrouter.policy.builder.incremental.periods import list_common_periods
-from fedrouter.policy.builder.model.design import create_design
+from fedrouter.policy.builder.model.cell_kernels import CELL_KERNELS
+from fedrouter.policy.builder.model.design import Design, create_design
 from fedrouter.policy.builder.model.regression import CostRegression, QualityRegression, fit_regressions
+from fedrouter.policy.builder.model.tree_kernels import TREE_KERNELS
 from fedrouter.policy.builder.private_directions import remove_private_directions
-from fedrouter.policy.builder.regions import coarsen_evidence, fit_regions
+from fedrouter.policy.builder.regions import Regions, coarsen_evidence, fit_regions
 from fedrouter.policy.builder.rounding import round_table
-from fedrouter.policy.builder.screening import Fault
+from fedrouter.policy.builder.screening import Fault, Screening
 from fedrouter.policy.builder.screening.flags import INVERSION, describe_faults, list_source_faults
 from fedrouter.policy.builder.screening.inversion import find_inverted_firms
 from fedrouter.policy.builder.screening.lengths import estimate_firm_lengths
-from fedrouter.policy.builder.screening.prices import separate_input_costs
+from fedrouter.policy.builder.screening.prices import InputCosts, separate_input_costs
 from fedrouter.policy.builder.settings import DEFAULT_SETTINGS, PolicySettings
 from fedrouter.policy.builder.tasks import add_task_arrays
 from fedrouter.policy.table.pricing import complete_input_costs, remove_cache_savings
 from fedrouter.policy.table.routing_table import RoutingTable
 
 _MAX_THREAD_COUNT = 16
+# With fewer cells, the regression's calls are so short that several threads would mostly wait for the GIL.
+_MIN_PARALLEL_CELL_COUNT = 50_000
 
 
 class BuildResult(NamedTuple):
@@ -68,8 +77,14 @@ def build_table(
     """
     if not isinstance(previous, RoutingTable | None):
         raise InvalidInputError(f"previous has type={type(previous).__name__}, expected a RoutingTable or None")
+    ordered = sort_summaries(summaries)
+    for summary in ordered:
+        try:
+            summary.validate()
+        except InvalidSummaryError as error:
+            raise InvalidSummaryError(f"summary of firm_id={summary.firm_id!r}: {error}") from error
     result = build_table_data(
-        summaries,
+        ordered,
         models,
         previous.data if previous else None,
         version=compute_next_identifier(previous.version if previous else 0, get_time_ms()),
@@ -93,14 +108,18 @@ def build_table_data(
 ) -> BuildResult:
     """Build a table. On one machine, the result depends on neither the order of `summaries` nor the core count.
 
+    `summaries` must be valid, as those from `Summary.from_bytes` are.
     `previous` supplies the known changes; one from another embedding space is ignored.
     `sample_weights` are the firms' registered weights, by firm ID.
     """
     pool, task_list = parse_model_pool(models), parse_tasks(tasks)
     thread_count = min(count_usable_cores(), _MAX_THREAD_COUNT)
-    with threadpool_limits(1), ThreadPoolExecutor(thread_count) as executor:
+    # Beside a compilation, the kernels would run as Python code.
+    wait_for_compilation()
+    with threadpool_limits(1), TaskPool(thread_count) as executor:
         evidence = stack_summaries(summaries, pool, sample_weights or {}, executor, task_list)
         evidence = remove_private_directions(evidence, executor)
+        regions = executor.submit(fit_regions, evidence, settings, executor)
         if previous and previous.header.embedding_space != evidence.embedding_space:
             previous = None
         damping = previous.arrays.slope_dampings.max(initial=0) if previous else 0.0
@@ -117,38 +136,89 @@ def build_table_data(
         )
         if previous is None and len(list_common_periods(evidence)):
             # Changes show against a table's predictions. A first fit supplies them, as after the removal of a firm.
-            previous = _fit_table(evidence, None, header, settings, executor)[0].data
-        result, restated_evidence = _fit_table(evidence, previous, header, settings, executor)
-        table = add_task_arrays(result.data, evidence, result.flagged_firms, settings)
-        table = add_atom_arrays(table, restated_evidence, result.flagged_firms, damping, settings, executor)
-    return BuildResult(round_table(table), result.flagged_firms)
+            previous = _fit_first_table(evidence, regions, header, settings, executor)
+        fit = _fit_scores(evidence, regions, previous, header, settings, executor)
+        encode = partial(encode_centroids, evidence, fit.flagged_firms, settings, executor)
+        # The atoms start from the table's regions. Those of a sequential table are known only after its assembly.
+        early_encoding = None
+        if not fit.update.is_sequential:
+            weights = compute_region_weights(fit.quality.design).astype(np.float32)
+            early_encoding = executor.submit(encode, fit.regions.centers.astype(np.float16), weights)
+        table = add_task_arrays(_assemble_table(fit, header, executor), evidence, fit.flagged_firms, settings, executor)
+        table_regions = table.arrays.region_centers, table.arrays.region_weights
+        if encoding := early_encoding.result() if early_encoding else encode(*table_regions):
+            table = add_atom_arrays(table, fit.update.evidence, encoding, damping, settings, executor)
+    return BuildResult(round_table(table), fit.flagged_firms)
 
 
-def _fit_table(
-    evidence: Evidence, previous: TableData | None, header: TableHeader, settings: PolicySettings, executor: Executor
-) -> tuple[BuildResult, Evidence]:
-    """Also return the evidence at the models' present levels."""
-    pool, fit_first = header.models, partial(_fit_table, evidence, None, header, settings, executor)
-    update = IncrementalUpdate(evidence, previous, pool, header.version, lambda: fit_first()[0].data, executor)
-    evidence, regions = coarsen_evidence(update.evidence, fit_regions(update.evidence, settings, executor), settings)
+def load_kernels() -> None:
+    """Compile the builder's kernels, or read them from their cache. The first build would do it otherwise."""
+    for load_kernel in (*TREE_KERNELS, *CELL_KERNELS, load_pursuit):
+        load_kernel()
+
+
+def _select_executor(cell_count: int, executor: Executor) -> Executor:
+    return executor if cell_count >= _MIN_PARALLEL_CELL_COUNT else TaskPool(1)
+
+
+class _Fit(NamedTuple):
+    update: IncrementalUpdate
+    centroids: Array  # Those that `regions` labels.
+    regions: Regions
+    input_costs: InputCosts
+    quality: QualityRegression
+    cost: CostRegression
+    screening: Screening
+    flagged_firms: dict[str, str]
+
+
+def _fit_first_table(
+    evidence: Evidence, regions: Future[Regions], header: TableHeader, settings: PolicySettings, executor: Executor
+) -> TableData:
+    return _assemble_table(_fit_scores(evidence, regions, None, header, settings, executor), header, executor)
+
+
+def _fit_scores(
+    evidence: Evidence, future_regions: Future[Regions], previous: TableData | None, header: TableHeader,
+    settings: PolicySettings, executor: Executor,
+) -> _Fit:  # fmt: skip
+    """The regions depend only on the centroids, so they are fitted while the cells are compared with `previous`."""
+    pool, fit_first = header.models, partial(_fit_first_table, evidence, future_regions, header, settings, executor)
+    executor = _select_executor(len(evidence.cell_counts), executor)
+    update = IncrementalUpdate(evidence, previous, pool, header.version, fit_first, executor)
+    evidence, regions = coarsen_evidence(update.evidence, future_regions.result(), settings)
     design = create_design(evidence, regions, pool, settings, executor)
+    future_costs = executor.submit(_prepare_costs, design, pool, update.changes, evidence, settings, executor)
     is_inverted = find_inverted_firms(design)
-    input_costs = separate_input_costs(design, pool, update.changes, evidence)
     qualities = np.where(is_inverted[design.firms], 1 - design.quality, design.quality)
-    lengths = estimate_firm_lengths(design, input_costs.net_costs, evidence.has_token_costs).astype(np.float32)
-    cost_offsets = design.cost_offsets + lengths[design.firms]
-    design = replace(design, quality=qualities, costs=input_costs.net_costs, cost_offsets=cost_offsets)
-    quality, cost = QualityRegression(design, settings), CostRegression(design, settings)
+    quality = QualityRegression(replace(design, quality=qualities), settings, executor)
+    input_costs, cost = future_costs.result()
     screening = fit_regressions(quality, cost, input_costs.list_prices.values, executor)
-    arrays, is_provisional = assemble_arrays(
-        evidence.centroids, regions, input_costs, (quality, cost), screening, executor
-    )
-    provisional_models = tuple(model.name for model in compress(pool, is_provisional))
-    header = msgspec.structs.replace(header, provisional_models=provisional_models)
     # The round that detects a price cut applies only a part of it to the prompts.
     may_be_free = update.has_new_change | evidence.has_token_costs
     faults = [Fault(firm, 0, INVERSION) for firm in np.flatnonzero(is_inverted)]
-    faults += [*list_source_faults(screening, quality, cost, input_costs.token_costs, may_be_free), *update.faults]
+    faults += list_source_faults(screening, quality, cost, input_costs.token_costs, may_be_free)
+    flagged_firms = describe_faults(faults + update.list_faults(), evidence.firm_ids, pool)
+    return _Fit(update, evidence.centroids, regions, input_costs, quality, cost, screening, flagged_firms)
+
+
+def _prepare_costs(
+    design: Design, pool: Sequence[ModelSpec], changes: Sequence[ModelChange], evidence: Evidence,
+    settings: PolicySettings, executor: Executor,
+) -> tuple[InputCosts, CostRegression]:  # fmt: skip
+    input_costs = separate_input_costs(design, pool, changes, evidence)
+    lengths = estimate_firm_lengths(design, input_costs.net_costs, evidence.has_token_costs).astype(np.float32)
+    design = replace(design, costs=input_costs.net_costs, cost_offsets=design.cost_offsets + lengths[design.firms])
+    return input_costs, CostRegression(design, settings, executor)
+
+
+def _assemble_table(fit: _Fit, header: TableHeader, executor: Executor) -> TableData:
+    executor = _select_executor(len(fit.quality.design.counts), executor)
+    arrays, is_provisional = assemble_arrays(
+        fit.centroids, fit.regions, fit.input_costs, (fit.quality, fit.cost), fit.screening, executor
+    )
+    pool = header.models
+    provisional_models = tuple(model.name for model in compress(pool, is_provisional))
+    header = msgspec.structs.replace(header, provisional_models=provisional_models)
     fitted = TableData(header, remove_cache_savings(complete_input_costs(arrays, pool), pool))
-    flagged_firms = describe_faults(faults, evidence.firm_ids, pool)
-    return BuildResult(update.complete_table(fitted, regions.metric), flagged_firms), update.evidence
+    return fit.update.complete_table(fitted, fit.regions.metric)

@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableArrays
 from fedrouter.policy.builder.bound import compute_bounds
 from fedrouter.policy.builder.model.curvature import fit_curvatures
+from fedrouter.policy.builder.model.design import Design
 from fedrouter.policy.builder.model.regression import QualityRegression, Regression
 from fedrouter.policy.builder.model.shrinkage import Floats
 from fedrouter.policy.builder.model.smoothing import Smoother
@@ -36,6 +37,10 @@ def quantize_regions(centers: NDArray[np.float32], metric: Metric) -> tuple[NDAr
     return vectors.astype(np.int8), thresholds.astype(np.float32)
 
 
+def compute_region_weights(design: Design) -> Floats:
+    return np.asarray(np.bincount(design.centroid_regions, design.centroid_sizes) / design.centroid_sizes.sum())
+
+
 class Assembly(NamedTuple):
     arrays: TableArrays
     is_provisional: NDArray[np.bool_]  # [M]; whether a model's quality or price rests on few firms.
@@ -50,12 +55,12 @@ def assemble_arrays(
     executor: Executor,
 ) -> Assembly:
     (quality, cost), design = regressions, regressions[0].design
-    weights = np.bincount(regions.labels, design.centroid_sizes) / design.centroid_sizes.sum()
+    weights = compute_region_weights(design)
     sample_counts, firm_counts = design.sample_counts, design.firm_counts
-    tree_averages = executor.map(_average_trees, regressions)
+    tree_averages = [executor.submit(_average_trees, regression, executor) for regression in regressions]
     firm_covariance = executor.submit(quality.firms.fit_covariance, quality.get_included_sources())
     curvatures = fit_curvatures(quality, executor)
-    (scores, variances), (log_costs, _) = tree_averages
+    (scores, variances), (log_costs, _) = (future.result() for future in tree_averages)
     fitted_costs = np.exp(np.minimum(log_costs, 20)) * cost.sources.precisions.any(axis=0)
     discounts = estimate_common_discounts(screening, cost.sources)
     costs, is_price_missing = complete_costs(fitted_costs, design, input_costs.list_prices, discounts)
@@ -104,9 +109,9 @@ def _append_mean_row(values: NDArray[Any], weights: NDArray[Any]) -> NDArray[np.
     return np.concatenate([values, [weights @ values]]).astype(np.float32)
 
 
-def _average_trees(regression: Regression) -> tuple[Floats, Floats]:
+def _average_trees(regression: Regression, executor: Executor) -> tuple[Floats, Floats]:
     """Return scores [K, M] averaged over the trees, and their variances."""
     fit = regression.joint_fit
-    scores, variances = regression.regions.average_trees(fit.precisions, fit.weighted_sums)
+    scores, variances = regression.regions.average_trees(fit.precisions, fit.weighted_sums, executor)
     factors = np.where(fit.precisions > 0, 1, _UNSAMPLED_VARIANCE_FACTOR)
     return scores + regression.initial_scores + regression.trend, variances + factors * fit.trend_variances

@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from fedrouter.policy.builder.evidence import MIN_EVIDENCE_STRENGTH, compute_evidence_strengths
 from fedrouter.policy.builder.model.design import Design, sum_cells
 from fedrouter.policy.builder.model.effects import ROOT_VARIANCE, RegionEffects
-from fedrouter.policy.builder.model.joint_fit import Contributions, JointFit
+from fedrouter.policy.builder.model.joint_fit import Contributions
 from fedrouter.policy.builder.model.regression import QualityRegression
 from fedrouter.policy.builder.model.shrinkage import Floats
 from fedrouter.policy.builder.model.smoothing import Smoother
@@ -81,25 +81,25 @@ def compute_bounds(
 
     `weights` [K] are the regions' shares of the traffic, and `costs` [M] the models' mean costs.
     """
-    design, settings, contributions = quality.design, quality.settings, quality.compute_contributions()
+    design, settings = quality.design, quality.settings
+    strengths, threshold = _measure_evidence(design, quality.is_excluded)
+    trusted_shares = np.interp(strengths / threshold, _PARTIAL_TRUST_RANGE, (0, 1))
+    thin_refit = executor.submit(_refit_regions, quality, trusted_shares, executor)
+
     source_levels, precisions = quality.estimate_levels()
     precisions = precisions * ~quality.is_excluded
     # A source that screening has excluded as too favorable is one of the suspects.
     suspect_counts = MAX_FAULTY_FIRM_COUNT - np.count_nonzero(quality.is_excluded & (source_levels > 0), axis=0)
-    is_dominant = _select_dominant_sources(quality, contributions, weights, suspect_counts)
-    strengths, threshold = _measure_evidence(design, quality.is_excluded)
-    trusted_shares = np.interp(strengths / threshold, _PARTIAL_TRUST_RANGE, (0, 1))
-
+    is_dominant = _select_dominant_sources(quality, quality.compute_contributions(), weights, suspect_counts)
     other_sources = 1.0 - is_dominant.ravel()[design.contribution_firm_models]
-    shares = np.ones_like(other_sources), other_sources, trusted_shares.ravel()[design.contribution_region_models]
-    full_fit, other_fit, trusted_fit = executor.map(quality.fit_shares, shares)
+    full_fit, other_fit = executor.map(quality.fit_shares, (np.ones_like(other_sources), other_sources))
     source_gains = full_fit.posterior.means + full_fit.trend_step - other_fit.posterior.means - other_fit.trend_step
     # A margin cannot follow the queries within a region, so the limit there applies to the linear term itself.
     linear_gains = full_fit.linear_step - other_fit.linear_step
     squares = design.query_variance * ((design.linear_directions.T @ linear_gains) ** 2).sum(axis=0)
     excess_shares = compute_excess_shares(squares, compute_pair_limit(design.firm_count, settings))
     coefficients = quality.linear.coefficients - excess_shares * linear_gains
-    without_thin, trusted_variances = _refit_regions(quality, trusted_fit)
+    without_thin, trusted_variances = thin_refit.result()
     log_costs = np.log(np.maximum(costs, costs.min(initial=1, where=costs > 0)))
     prior = predict_from_other_models(weights @ scores, log_costs, precisions.any(axis=0) & (costs > 0))
     # Where routed answers are graded, an overrated model is corrected in one round and an underrated one is not.
@@ -158,17 +158,18 @@ def compute_bounds(
     )
 
 
-def _refit_regions(quality: QualityRegression, fit: JointFit) -> tuple[Floats, Floats]:
-    """Return the logits [K, M] and their variances under a prior that is fitted to the observations of `fit` alone.
+def _refit_regions(quality: QualityRegression, shares: Floats, executor: Executor) -> tuple[Floats, Floats]:
+    """Return the logits [K, M] and their variances from `shares` [K, M] of the evidence, also for the prior.
 
     With few regions, one score can set its model's loading. The full fit's prior then predicts it without its samples.
     """
+    fit = quality.fit_shares(shares.ravel()[quality.design.contribution_region_models])
     regions = RegionEffects(quality.design, quality.initial_scores, quality.settings)
     regions.is_unpooled = quality.regions.is_unpooled
     for _ in range(quality.iteration_count):
         posterior = regions.create_solver(fit.precisions).compute_posterior(fit.weighted_sums)
         regions.update(posterior, fit.precisions, fit.weighted_sums, quality.is_excluded)
-    scores, variances = regions.average_trees(fit.precisions, fit.weighted_sums)
+    scores, variances = regions.average_trees(fit.precisions, fit.weighted_sums, executor)
     return scores + quality.initial_scores + quality.trend + fit.trend_step, variances + fit.trend_variances
 
 

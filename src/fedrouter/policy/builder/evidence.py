@@ -3,19 +3,19 @@
 from collections.abc import Iterable, Mapping, Sequence
 from concurrent.futures import Executor
 from dataclasses import dataclass, field, replace
-from itertools import repeat
+from itertools import islice, repeat
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedrouter.errors import InvalidInputError, InvalidSummaryError
+from fedrouter.errors import InvalidInputError
 from fedrouter.formats.federation import EmbeddingSpace, ModelSpec
 from fedrouter.formats.period_sums import INITIAL_PERIOD, PERIOD_SUM_DTYPE, SUM_FIELDS, SumFlag, has_flag, merge_entries
 from fedrouter.formats.pricing import TOKENS_PER_PRICE_UNIT, Prices, get_list_prices
 from fedrouter.formats.summary import Summary
 from fedrouter.numerics.clustering import compute_cluster_means
-from fedrouter.numerics.grouping import combine_keys
+from fedrouter.numerics.grouping import combine_keys, find_first_rows, rank_keys
 from fedrouter.policy.builder.bills import Bills
 from fedrouter.policy.builder.dollar_sums import CostCells, add_dollar_bills, remove_paid_factors
 from fedrouter.policy.builder.task_offsets import restore_cost_offsets
@@ -85,8 +85,8 @@ def stack_summaries(
     summaries: Iterable[Summary], models: Sequence[ModelSpec], sample_weights: Mapping[str, int], executor: Executor,
     tasks: Sequence[str] = (),
 ) -> Evidence:  # fmt: skip
-    """Validate and stack `summaries`. Models are matched by name, and those outside `models` are ignored."""
-    ordered = _sort_summaries(summaries)
+    """Stack the valid `summaries`. Models are matched by name, and those outside `models` are ignored."""
+    ordered = sort_summaries(summaries)
     firms = np.repeat(np.arange(len(ordered)), [summary.sizes.size for summary in ordered])
     indices_by_name = {model.name: index for index, model in enumerate(models)}
     centroids = np.empty((len(firms), ordered[0].embedding_space.dimension), np.float32)
@@ -98,9 +98,8 @@ def stack_summaries(
     token_costs = np.array([model.input_price or np.nan for model in models]) / TOKENS_PER_PRICE_UNIT
     starts = firms.searchsorted(range(len(ordered) + 1))
 
-    def convert_batch(first_firm: int) -> dict[str, NDArray[Any]]:
+    def convert_batch(first_firm: int, parts: list[bytes]) -> dict[str, NDArray[Any]]:
         batch = ordered[first_firm : first_firm + _BATCH_FIRM_COUNT]
-        parts = list(map(_list_pool_entries, batch, starts[first_firm:], repeat(indices_by_name), repeat(tasks)))
         rows = slice(starts[first_firm], starts[first_firm + len(batch)])
         np.concatenate([summary.centroids for summary in batch], out=centroids[rows])
         entries = np.frombuffer(bytearray().join(parts), PERIOD_SUM_DTYPE)
@@ -111,7 +110,13 @@ def stack_summaries(
             entries = merge_entries(entries)
         return _convert_entries(entries, credits, token_costs, prices) | {"tagged_cells": tagged_cells}
 
-    batches = list(executor.map(convert_batch, range(0, len(ordered), _BATCH_FIRM_COUNT)))
+    # A single summary's arrays are so small that several threads would mostly wait for the GIL.
+    parts = map(_list_pool_entries, ordered, starts, repeat(indices_by_name), repeat(tasks))
+    futures = [
+        executor.submit(convert_batch, first_firm, list(islice(parts, _BATCH_FIRM_COUNT)))
+        for first_firm in range(0, len(ordered), _BATCH_FIRM_COUNT)
+    ]
+    batches = [future.result() for future in futures]
     columns = executor.map(np.concatenate, ([batch[name] for batch in batches] for name in batches[0]))
     cells = dict(zip(batches[0], columns, strict=True))
     if len(cells["cell_counts"]) == 0:
@@ -140,11 +145,7 @@ def stack_summaries(
 def _list_pool_entries(
     summary: Summary, first_centroid: int, indices_by_name: Mapping[str, int], tasks: Sequence[str]
 ) -> bytes:
-    """Validate `summary`. Return its records for the pool's models, with the round's indices and task numbers."""
-    try:
-        summary.validate()
-    except InvalidSummaryError as error:
-        raise InvalidSummaryError(f"summary of firm_id={summary.firm_id!r}: {error}") from error
+    """Return the records of `summary` for the pool's models, with the round's indices and task numbers."""
     entries = summary.list_entries()
     indices = np.array([indices_by_name.get(name, -1) for name in summary.models])[entries["model"]]
     entries["centroid"], entries["model"] = entries["centroid"] + first_centroid, indices
@@ -204,10 +205,11 @@ def _select_token_costs(
 
     is_billed &= (costs > 0) & (list_costs > 0)
     rows = np.flatnonzero(has_token_costs[models] & is_billed)
-    periods = np.unique(cells["cell_periods"][rows], return_inverse=True)[1]
+    periods = cells["cell_periods"][rows]
+    periods = np.unique(periods).searchsorted(periods)
     keys = models[rows], firms[rows], periods
     first_rows, _, (ratios,) = average_by_keys(keys, (counts * list_costs)[rows], [costs[rows] / list_costs[rows]])
-    labels, cell_ratios = np.unique(combine_keys(keys), return_inverse=True)[1], costs[rows] / list_costs[rows]
+    labels, cell_ratios = rank_keys(combine_keys(keys)), costs[rows] / list_costs[rows]
     squares = np.bincount(labels, counts[rows] * np.square(cell_ratios - ratios[labels]))
     variances = squares / np.maximum(np.bincount(labels) - 1, 1)
     is_mixed = variances > _MAX_LIST_PRICE_SHARE * (variances + np.square(ratios - 1))
@@ -250,6 +252,7 @@ def _merge_cells(evidence: Evidence, cell_epochs: NDArray[np.intp]) -> Evidence:
     keys = [evidence.cell_models, evidence.cell_centroids, evidence.cell_is_routed, cell_epochs]
     # A cost of 0 is unknown, so it must not lower a mean.
     keys += [np.isnan(evidence.cell_input_tokens), evidence.cell_costs == 0, evidence.cell_dollars == 0]
+    keys = keys[:2] + [key for key in keys[2:] if key.min() < key.max()]
     first_cells, counts, means = average_by_keys(
         keys, evidence.cell_counts, [getattr(evidence, name) for name in _MEAN_FIELDS]
     )
@@ -263,12 +266,12 @@ def average_by_keys(
     keys: Sequence[NDArray[Any]], counts: NDArray[Any], columns: Sequence[NDArray[Any]]
 ) -> tuple[NDArray[np.intp], NDArray[Any], list[NDArray[Any]]]:
     """Return, per distinct combination of `keys` in ascending order, its first row, its count and its means."""
-    _, first_rows, labels = np.unique(combine_keys(keys), return_index=True, return_inverse=True)
+    labels = rank_keys(combine_keys(keys))
     totals = np.bincount(labels, counts)
-    return first_rows, totals, [np.bincount(labels, counts * values) / totals for values in columns]
+    return find_first_rows(labels), totals, [np.bincount(labels, counts * values) / totals for values in columns]
 
 
-def _sort_summaries(summaries: Iterable[Summary]) -> list[Summary]:
+def sort_summaries(summaries: Iterable[Summary]) -> list[Summary]:
     entries = list(summaries) if isinstance(summaries, Iterable) else []
     if not entries or not all(isinstance(entry, Summary) for entry in entries):
         raise InvalidInputError("summaries must be a nonempty sequence of Summary objects")

@@ -5,12 +5,12 @@ The regions, features and atoms of a table would all publish it. See journal/dis
 
 from concurrent.futures import Executor
 from dataclasses import replace
-from functools import partial
 
 import numpy as np
 
 from fedrouter.numerics.arrays import Array
-from fedrouter.numerics.clustering import compute_squared_norms
+from fedrouter.numerics.chunked import multiply_rows, sum_chunks
+from fedrouter.numerics.clustering import compute_squared_norms, run_on_chunks
 from fedrouter.policy.builder.evidence import Evidence
 from fedrouter.policy.builder.regions import MIN_REGION_FIRM_COUNT, compute_spreads
 
@@ -18,7 +18,8 @@ from fedrouter.policy.builder.regions import MIN_REGION_FIRM_COUNT, compute_spre
 _MIN_THIRD_FIRM_SHARE = 0.1
 # A firm's sum of squares must exceed by this factor the largest that noise would give it in any direction.
 _NOISE_FACTOR = 2.0
-_MAX_DIRECTIONS_PER_FIRM, _ITERATION_COUNT, _RIDGE, _CHUNK_ROW_COUNT = 8, 6, 1e-3, 16384
+_MAX_DIRECTIONS_PER_FIRM, _ITERATION_COUNT, _RIDGE = 8, 6, 1e-3
+_BATCH_FIRM_COUNT, _BATCH_FILTER_COUNT = 16, 32
 
 
 def remove_private_directions(evidence: Evidence, executor: Executor) -> Evidence:
@@ -29,26 +30,37 @@ def remove_private_directions(evidence: Evidence, executor: Executor) -> Evidenc
     if len(counts) < MIN_REGION_FIRM_COUNT or noise_limits.min() >= centroid_count:
         return evidence
     sampling_variances = np.zeros(len(counts))
-    np.maximum.at(sampling_variances, firms, compute_spreads(centroids) / (dimension * evidence.sizes))
+    np.maximum.at(sampling_variances, firms, compute_spreads(centroids, executor) / (dimension * evidence.sizes))
+    stops = np.cumsum(counts)
     for _ in range(_MAX_DIRECTIONS_PER_FIRM):
-        mean, is_changed = centroids.mean(axis=0), False
+        mean, is_changed = _compute_mean(centroids, executor), False
         filters, shares = _find_firm_directions(centroids, mean, counts, executor)
         # The centroids of a small firm can be far noisier than the average one.
         min_shares = noise_limits * np.maximum(1 / centroid_count, sampling_variances * compute_squared_norms(filters))
-        for firm in np.flatnonzero(shares > min_shares):
-            scores = centroids @ filters[firm] - mean @ filters[firm]
-            squares = np.bincount(firms, scores**2)
-            limit = _MIN_THIRD_FIRM_SHARE * squares.max()
-            rows = np.flatnonzero(squares[firms] >= limit)
-            # The regression would remove all of a single centroid. `regions` treats that one as an outlier.
-            is_repeated = squares[firm] - np.square(scores[firms == firm]).max() > min_shares[firm]
-            if is_repeated and np.count_nonzero(squares >= limit) < MIN_REGION_FIRM_COUNT:
-                centroids, is_changed = centroids.copy() if centroids is evidence.centroids else centroids, True
-                unit_scores = scores[rows] / np.linalg.norm(scores[rows])
-                centroids[rows] -= np.outer(unit_scores, unit_scores @ (centroids[rows] - mean))
+        candidates = np.flatnonzero(shares > min_shares)
+        for start in range(0, len(candidates), _BATCH_FILTER_COUNT):
+            batch = candidates[start : start + _BATCH_FILTER_COUNT]
+            products = multiply_rows(centroids, filters[batch].T, executor)
+            for index, firm in enumerate(batch):
+                scores = products[:, index] - mean @ filters[firm]
+                squares = np.add.reduceat(scores**2, stops - counts, dtype=np.float64)
+                is_large = squares >= _MIN_THIRD_FIRM_SHARE * squares.max()
+                # The regression would remove all of a single centroid. `regions` treats that one as an outlier.
+                peak = np.square(scores[stops[firm] - counts[firm] : stops[firm]]).max()
+                if squares[firm] - peak > min_shares[firm] and np.count_nonzero(is_large) < MIN_REGION_FIRM_COUNT:
+                    centroids, is_changed = centroids.copy() if centroids is evidence.centroids else centroids, True
+                    rows = np.flatnonzero(is_large[firms])
+                    unit_scores = scores[rows] / np.linalg.norm(scores[rows])
+                    centroids[rows] -= np.outer(unit_scores, unit_scores @ (centroids[rows] - mean))
+                    products[rows] = centroids[rows] @ filters[batch].T
         if not is_changed:
             break
     return replace(evidence, centroids=centroids)
+
+
+def _compute_mean(centroids: Array, executor: Executor) -> Array:
+    total = sum_chunks(lambda rows: centroids[rows].sum(axis=0), len(centroids), executor)
+    return (total / len(centroids)).astype(np.float32)
 
 
 def _find_firm_directions(centroids: Array, mean: Array, counts: Array, executor: Executor) -> tuple[Array, Array]:
@@ -56,19 +68,25 @@ def _find_firm_directions(centroids: Array, mean: Array, counts: Array, executor
 
     `centroids` are sorted by firm, and `counts` are their numbers. The method is power iteration.
     """
-    chunks = np.split(centroids, range(_CHUNK_ROW_COUNT, len(centroids), _CHUNK_ROW_COUNT))
-    scatter = np.asarray(sum(executor.map(partial(_compute_scatter, mean), chunks)))
+
+    def compute_scatter(rows: slice) -> Array:
+        deviations = centroids[rows] - mean
+        return np.asarray(deviations.T @ deviations)
+
+    scatter = sum_chunks(compute_scatter, len(centroids), executor)
     scatter += (_RIDGE * scatter.diagonal().mean() + 1e-9) * np.eye(len(mean))
     inverse, blocks = np.linalg.inv(scatter).astype(np.float32), np.split(centroids, np.cumsum(counts)[:-1])
-    moments = np.stack([(block - mean).sum(axis=0) for block in blocks])
-    for _ in range(_ITERATION_COUNT):
-        filters = moments @ inverse
-        filters /= np.sqrt(np.maximum((filters * moments).sum(axis=1, keepdims=True), 1e-30))
-        scores = [block @ vector - mean @ vector for block, vector in zip(blocks, filters, strict=True)]
-        moments = np.stack([values @ block - values.sum() * mean for values, block in zip(scores, blocks, strict=True)])
-    return filters, (filters * moments).sum(axis=1)
 
+    def iterate_firms(firms: slice) -> tuple[Array, Array]:
+        deviations = np.zeros((len(blocks[firms]), counts[firms].max(), len(mean)), np.float32)
+        for padded, block in zip(deviations, blocks[firms], strict=True):
+            np.subtract(block, mean, out=padded[: len(block)])
+        moments = deviations.sum(axis=1)
+        for _ in range(_ITERATION_COUNT):
+            filters = moments @ inverse
+            filters /= np.sqrt(np.maximum((filters * moments).sum(axis=1, keepdims=True), 1e-30))
+            moments = ((deviations @ filters[:, :, None]).mT @ deviations)[:, 0]
+        return filters, (filters * moments).sum(axis=1)
 
-def _compute_scatter(mean: Array, centroids: Array) -> Array:
-    deviations = centroids - mean
-    return np.asarray(deviations.T @ deviations, np.float64)
+    filters, shares = zip(*run_on_chunks(iterate_firms, len(counts), executor, _BATCH_FIRM_COUNT), strict=True)
+    return np.concatenate(filters), np.concatenate(shares)

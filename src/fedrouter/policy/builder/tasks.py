@@ -5,6 +5,7 @@ what the embedding shows of the task. So a tag counts by how far it differs from
 """
 
 from collections.abc import Collection
+from concurrent.futures import Executor
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -15,13 +16,13 @@ from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableData
 from fedrouter.numerics.clustering import center_clusters
 from fedrouter.numerics.grouping import combine_keys, compute_group_means, compute_group_medians
 from fedrouter.policy.builder.bound import compute_pair_limit
+from fedrouter.policy.builder.center_estimates import estimate_centroids
 from fedrouter.policy.builder.evidence import Evidence
 from fedrouter.policy.builder.model.residual_regression import CellKeys, ResidualRegression, linearize_quality
 from fedrouter.policy.builder.model.shrinkage import Floats
 from fedrouter.policy.builder.model.similarity import Similarity
 from fedrouter.policy.builder.settings import PolicySettings, compute_critical_score
 from fedrouter.policy.builder.slope_arrays import MIN_FEATURE_EFFECT, quantize_features
-from fedrouter.policy.table.reference import compute_center_estimates
 
 _MAX_FEATURE_COUNT = 16
 # The ridge penalty of the tags' prediction, in evaluations. It shrinks about as much as the prior of the linear term.
@@ -42,7 +43,7 @@ class _CostResiduals(NamedTuple):
 
 
 def add_task_arrays(
-    table: TableData, evidence: Evidence, flagged_firms: Collection[str], settings: PolicySettings
+    table: TableData, evidence: Evidence, flagged_firms: Collection[str], settings: PolicySettings, executor: Executor
 ) -> TableData:
     """Return `table` with the effects on quality and on cost that different firms' tags agree on, or else none."""
     cells, task_count = evidence.tagged_cells, len(table.header.tasks)
@@ -63,11 +64,11 @@ def add_task_arrays(
     effects, similarity = np.zeros((task_count, 2, len(table.header.models))), Similarity(table.header.models)
     limit = compute_pair_limit(len(evidence.firm_ids), settings)
     keys = CellKeys(firms[centroids], cells["centroid"], cells["model"], tasks, has_flag(cells, SumFlag.ROUTED))
-    quality, costs = _compute_residuals(table, evidence, cells, points, centroids, purities)
+    quality, costs = _compute_residuals(table, evidence, cells, points, centroids, purities, executor)
 
     def fit_effects(covariates: Floats, residuals: Floats, precisions: Floats) -> Floats:
         regression = ResidualRegression(
-            keys, covariates, residuals, precisions, effects.shape[2], len(evidence.firm_ids)
+            keys, covariates, residuals, precisions, effects.shape[2], len(evidence.firm_ids), executor
         )
         if regression.agreement_score <= compute_critical_score():
             return np.zeros_like(effects[:, 0])
@@ -135,15 +136,12 @@ def _linearize_costs(
 
 def _compute_residuals(
     table: TableData, evidence: Evidence, cells: NDArray[Any], points: Floats, centroids: NDArray[np.intp],
-    purities: Floats,
+    purities: Floats, executor: Executor,
 ) -> tuple[tuple[Floats, Floats], _CostResiduals]:  # fmt: skip
     """Return the residuals in logits of quality with their precisions up to a factor, and those of the costs."""
-    models, counts, predictions = cells["model"].astype(np.intp), cells["count"], np.empty((4, len(cells)))
-    for start in range(0, len(points), _CHUNK_ROW_COUNT):
-        estimates = compute_center_estimates(table, points[start : start + _CHUNK_ROW_COUNT].astype(np.float32))
-        rows = np.flatnonzero((centroids >= start) & (centroids < start + _CHUNK_ROW_COUNT))
-        predictions[:, rows] = [values[centroids[rows] - start, models[rows]] for values in estimates[2:]]
-    quality, whole_costs, margins, output_costs = predictions
+    models, counts = cells["model"].astype(np.intp), cells["count"]
+    estimates = estimate_centroids(table, points, executor)
+    quality, whole_costs, margins, output_costs = (values[centroids, models].astype(float) for values in estimates[2:])
     counts = counts * (margins < NO_EVIDENCE_MARGIN)
     odds = quality / np.maximum(1 - quality, 1e-3) * np.exp(np.nan_to_num(cells["quality_offset"] / cells["count"]))
     quality = odds / (1 + odds)

@@ -180,16 +180,25 @@ def compute_center_estimates(table: TableData, centers: NDArray[np.float32]) -> 
 
     The curvatures, tasks and atoms have a mean of about 0 over such queries, so they are left out.
     """
-    arrays = table.arrays
+    return estimate_located_centers(table, *locate_centers(table.arrays, centers))
+
+
+def locate_centers(arrays: TableArrays, centers: NDArray[np.float32]) -> tuple[Array, Array]:
+    """Return the regions [n] of means of unit queries, and their features [n, F] relative to those regions."""
     regions = (centers @ arrays.region_vectors.T.astype(np.float32)).argmax(axis=1)
-    offsets = centers @ arrays.feature_vectors.T.astype(np.float32) - arrays.feature_means[regions]
+    return regions, centers @ arrays.feature_vectors.T.astype(np.float32) - arrays.feature_means[regions]
+
+
+def estimate_located_centers(table: TableData, regions: Array, offsets: Array) -> Estimates:
+    arrays = table.arrays
     quality_scores, groups = arrays.quality_scores[regions], arrays.slope_groups[regions]
     cost_scores = np.zeros_like(quality_scores)
     for group in np.unique(groups):
-        rows = groups == group
-        quality_scores[rows] += offsets[rows] @ arrays.quality_slopes[group]
-        cost_scores[rows] = offsets[rows] @ arrays.cost_slopes[group]
-    return _apply_links(table, regions, np.zeros(len(centers), bool), quality_scores, cost_scores)
+        rows = np.flatnonzero(groups == group)
+        group_offsets = offsets[rows]
+        quality_scores[rows] += group_offsets @ arrays.quality_slopes[group]
+        cost_scores[rows] = group_offsets @ arrays.cost_slopes[group]
+    return _apply_links(table, regions, np.zeros(len(regions), bool), quality_scores, cost_scores)
 
 
 def _select_models(models: NDArray[np.intp] | None, values: Array, *indices: Any) -> Array:

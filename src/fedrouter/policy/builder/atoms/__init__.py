@@ -5,35 +5,27 @@ atoms, and drops the noise that its other words add to every linear score. Atoms
 name the same subject or task, so they form a group with one score per model. See journal/atom-groups.md.
 """
 
-from collections.abc import Collection
 from concurrent.futures import Executor
-from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
-from scipy.cluster.hierarchy import average, fcluster
-from scipy.spatial.distance import squareform
 from scipy.special import expit, logit
 
-from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableData
-from fedrouter.numerics.clustering import center_clusters, create_membership_matrix
+from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableArrays, TableData
+from fedrouter.numerics.chunked import sum_chunks
+from fedrouter.numerics.clustering import center_clusters
 from fedrouter.numerics.linear_systems import center_covariance
-from fedrouter.policy.builder.atoms.dictionary import Dictionary, learn_dictionary, pursue_atoms, solve_ridge
+from fedrouter.policy.builder.atoms.dictionary import Dictionary
+from fedrouter.policy.builder.atoms.encoding import Encoding
 from fedrouter.policy.builder.bound import compute_pair_limit
+from fedrouter.policy.builder.center_estimates import estimate_centroids
 from fedrouter.policy.builder.evidence import Evidence
 from fedrouter.policy.builder.model.residual_regression import CellKeys, ResidualRegression, linearize_quality
 from fedrouter.policy.builder.model.shrinkage import Floats
 from fedrouter.policy.builder.model.similarity import Similarity
-from fedrouter.policy.builder.regions import normalize_rows
 from fedrouter.policy.builder.settings import PolicySettings
-from fedrouter.policy.table.reference import ATOM_STEP_COUNT, ATOM_VALUE_SCALE, OVERLAP_SHIFT, compute_center_estimates
+from fedrouter.policy.table.reference import ATOM_STEP_COUNT, ATOM_VALUE_SCALE, OVERLAP_SHIFT
 
-# Of a larger round, every n-th firm is used. The dictionary is learned from every n-th of their centroids.
-_MAX_CENTROID_COUNT, _MAX_LEARNING_COUNT, _MIN_CENTROIDS_PER_DIMENSION = 131072, 32768, 4
-# The steps and the threshold of the pursuit that encodes the centroids.
-_ENCODING = (24, 0.05)
-# Groups merge while the mean correlation of their atoms' frequencies across firms exceeds this.
-_MIN_CORRELATION = 0.5
 # An atom is half present at this share of its height, plus the log odds against it divided by that height. Its
 # presence grows from 0 to 1 over this many deviations.
 _HALF_HEIGHT, _ABSENCE_LOG_ODDS, _RAMP_WIDTH = 0.4, 6.0, 2.5
@@ -54,7 +46,7 @@ _MAX_CELL_PRECISION, _MAX_MARGIN = 10.0, 1.0
 def add_atom_arrays(
     table: TableData,
     evidence: Evidence,
-    flagged_firms: Collection[str],
+    encoding: Encoding,
     previous_damping: float,
     settings: PolicySettings,
     executor: Executor,
@@ -63,32 +55,17 @@ def add_atom_arrays(
 
     They keep the strength of the previous table, which `previous_damping` shows, as far as the cells allow it.
     """
-    is_used = evidence.firms % (1 + len(evidence.firms) // _MAX_CENTROID_COUNT) == 0
-    is_used &= ~np.isin(evidence.firm_ids, list(flagged_firms))[evidence.firms]
-    points, sizes, firms = evidence.centroids[is_used], evidence.sizes[is_used], evidence.firms[is_used]
-    if not settings.max_atom_group_count or len(points) < _MIN_CENTROIDS_PER_DIMENSION * points.shape[1]:
-        return table
-    arrays, center = table.arrays, np.average(points, axis=0, weights=sizes).astype(np.float32)
-    centers = arrays.region_centers[np.argsort(-arrays.region_weights, kind="stable")] - center
-    sample = slice(None, None, 1 + len(points) // _MAX_LEARNING_COUNT)
-    variance = max(1 - float(center @ center), 1e-3)
-    dictionary = learn_dictionary(points[sample] - center, sizes[sample], firms[sample], centers, variance, executor)
-    if not dictionary or len(dictionary.atoms) < 2:
-        return table
-    codes = pursue_atoms((points - center) @ dictionary.whitening, dictionary.atoms, *_ENCODING, executor)
-    codes = (codes / dictionary.heights).tocsr()
-    members = _group_atoms(codes, firms, sizes, settings.max_atom_group_count)
-    if not members.size:
-        return table
-    frequencies = sizes @ codes / sizes.sum()
-    factors = codes @ members - frequencies @ members
-    projection = np.linalg.solve(factors.T @ factors + np.eye(members.shape[1]), factors.T)
-
-    estimates = compute_center_estimates(table, points)
+    is_used, points, factors = encoding.is_used, encoding.points, encoding.factors
+    frequencies, members = encoding.frequencies, encoding.members
+    arrays, estimates = table.arrays, estimate_centroids(table, points, executor)
+    shares = evidence.sizes[is_used] / evidence.sizes[is_used].sum()
     scores = logit(np.clip(estimates.quality, 1e-3, 1 - 1e-3))
-    mean_scores = np.average(scores, axis=0, weights=sizes)
-    shared_scores = factors @ (projection @ (scores - mean_scores))
-    cells, residuals, precisions = _compute_residuals(evidence, is_used, scores, estimates.margins, factors)
+    table_residuals = executor.submit(_compute_residuals, evidence, is_used, scores, estimates.margins, factors)
+    targets = executor.submit(_compute_targets, arrays, points, shares, scores, estimates.margins)
+    target_scores = executor.submit(lambda: _fit_atom_scores(encoding, targets.result(), executor))
+    mean_scores = shares @ scores
+    shared_scores = factors @ _fit_group_scores(encoding, scores - mean_scores, executor).astype(np.float32)
+    cells, residuals, precisions = table_residuals.result()
     weight, error = np.divide(_fit_cell_weight(cells, residuals, precisions, scores, shared_scores), _FULL_CELL_WEIGHT)
     shared_variance = _compute_contrasts(shared_scores).var(axis=0).sum()
     strength = np.clip(previous_damping / _DAMPING, weight, weight + 2 * error)
@@ -100,20 +77,17 @@ def add_atom_arrays(
     residuals += (scores - shared_scores)[cells.centroids, cells.models]
     firm_count, model_count = len(evidence.firm_ids), evidence.model_count
     covariance = center_covariance(arrays.firm_covariance.astype(float), np.full(model_count, 1 / model_count))
-    source_variance, covariates = covariance.diagonal().mean() + _MIN_SOURCE_VARIANCE, factors[cells.centroids]
-    regression = ResidualRegression(cells, covariates, residuals, precisions, model_count, firm_count, source_variance)
+    source_variance = covariance.diagonal().mean() + _MIN_SOURCE_VARIANCE
+    regression = ResidualRegression(
+        cells, factors, residuals, precisions, model_count, firm_count, executor, source_variance, cells.centroids
+    )
     shares, limit = ATOM_STEP_COUNT * frequencies / frequencies.sum(), compute_pair_limit(firm_count, settings)
     corrections = regression.fit_effects(Similarity(table.header.models), shares @ members, limit, _CORRECTION_VARIANCE)
 
-    # What a margin takes back in its region must not reach other regions.
-    bounds = scores - np.minimum(estimates.margins / (expit(scores) * expit(-scores)), _MAX_MARGIN)
-    targets = np.hstack([bounds, bounds + (points @ arrays.task_vectors.T) @ arrays.task_slopes[:, 0]])
-    targets -= np.average(targets, axis=0, weights=sizes)
-    own_scores = solve_ridge(codes, codes.T @ (targets - factors @ (projection @ targets)), 1)
+    group_scores, own_scores, own_variance = target_scores.result()
     # Deviations from the group that are small beside the groups' own variance are mostly the table's error.
-    own_variance = _compute_contrasts(codes @ own_scores[:, :model_count]).var(axis=0).sum()
     own_scores *= own_variance / (own_variance + shared_variance + 1e-12)
-    atom_scores = members @ (projection @ targets + np.tile(corrections, 2)) + own_scores
+    atom_scores = members @ (group_scores + np.tile(corrections, 2)) + own_scores
     atom_scores *= _GAIN
     # The mean code must add 0.
     offsets = _DAMPING * (mean_scores - arrays.quality_scores[:-1]) - frequencies @ atom_scores[:, :model_count]
@@ -122,7 +96,34 @@ def add_atom_arrays(
         "atom_offsets": strength * np.pad(offsets, ((0, 1), (0, 0))),
         "slope_dampings": np.full(len(arrays.task_vectors) + len(arrays.feature_vectors), strength * _DAMPING),
     }
-    return table.replace_arrays(contents | _quantize_atoms(dictionary, center, members))
+    return table.replace_arrays(contents | _quantize_atoms(encoding.dictionary, encoding.center, members))
+
+
+def _compute_targets(arrays: TableArrays, points: Floats, shares: Floats, scores: Floats, margins: Floats) -> Floats:
+    """Return the centered logits [N, 2 M] that the atoms should give a query without a tag, and then one with a tag."""
+    # What a margin takes back in its region must not reach other regions.
+    bounds = scores - np.minimum(margins / (expit(scores) * expit(-scores)), _MAX_MARGIN)
+    targets = np.hstack([bounds, bounds + (points @ arrays.task_vectors.T) @ arrays.task_slopes[:, 0]])
+    return np.asarray(targets - shares @ targets)
+
+
+def _fit_group_scores(encoding: Encoding, targets: Floats, executor: Executor) -> Floats:
+    """Return the coefficients [G, k] of a ridge regression of `targets` [N, k] on the groups."""
+    moments = sum_chunks(lambda rows: encoding.factors[rows].T @ targets[rows], len(targets), executor)
+    return np.linalg.solve(encoding.factor_gram + np.eye(len(moments)), moments)
+
+
+def _fit_atom_scores(encoding: Encoding, targets: Floats, executor: Executor) -> tuple[Floats, Floats, float]:
+    """Return the groups' scores, the atoms' deviations from them, and the variance that those give untagged queries."""
+    codes, factors, group_scores = encoding.codes, encoding.factors, _fit_group_scores(encoding, targets, executor)
+    moments = sum_chunks(
+        lambda rows: codes[rows].T @ (targets[rows] - factors[rows] @ group_scores), len(targets), executor
+    )
+    own_scores = np.linalg.solve(encoding.code_gram + np.eye(len(moments)), moments)
+    contrasts = _compute_contrasts(own_scores[:, : targets.shape[1] // 2])
+    means = np.bincount(codes.indices, codes.data, len(moments)) @ contrasts / len(targets)
+    variance = np.vdot(contrasts, encoding.code_gram @ contrasts) / len(targets) - means @ means
+    return group_scores, own_scores, max(float(variance), 0)
 
 
 def _quantize_atoms(dictionary: Dictionary, center: Floats, members: Floats) -> dict[str, Floats]:
@@ -153,18 +154,6 @@ def _compute_residuals(
     errors = center_clusters((evidence.cell_quality[cells] - predicted)[:, None], firms, counts)[:, 0]
     keys = CellKeys(firms, rows, models, factors.argmax(axis=1)[rows], evidence.cell_is_routed[cells])
     return keys, *linearize_quality(errors, predicted, counts * (margins[rows, models] < NO_EVIDENCE_MARGIN))
-
-
-def _group_atoms(codes: Any, firms: NDArray[np.intp], sizes: Floats, max_count: int) -> Floats:
-    """Return the members [A, G] of the largest groups of atoms whose `codes` [N, A] vary together across firms."""
-    totals = np.bincount(firms, sizes)
-    sums = (create_membership_matrix(firms, len(totals), sizes) @ codes).toarray()
-    profiles = normalize_rows((sums - np.outer(totals, sums.sum(axis=0) / totals.sum())).T / np.sqrt(totals + 1))
-    distances = squareform(np.maximum(1 - profiles @ profiles.T, 0), checks=False)
-    labels = fcluster(average(distances), 1 - _MIN_CORRELATION, "distance")
-    counts = np.bincount(labels)
-    groups = np.argsort(-counts, kind="stable")[: min(np.count_nonzero(counts > 1), max_count)]
-    return np.asarray(labels[:, None] == groups, np.float32)
 
 
 def _compute_contrasts(scores: Floats) -> Floats:

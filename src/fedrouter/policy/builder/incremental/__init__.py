@@ -1,7 +1,7 @@
 """What one round's table takes from the previous one."""
 
 from collections.abc import Callable, Sequence
-from concurrent.futures import Executor
+from concurrent.futures import Executor, Future
 from dataclasses import replace
 from itertools import compress
 
@@ -27,6 +27,7 @@ from fedrouter.policy.builder.incremental.sequential import (
     update_scores,
 )
 from fedrouter.policy.builder.regions import Metric
+from fedrouter.policy.builder.screening import Fault
 from fedrouter.policy.builder.screening.flags import list_billing_faults
 from fedrouter.policy.builder.screening.recent import list_recent_faults
 from fedrouter.policy.derivation import derive_table_data, list_billed_changes
@@ -65,7 +66,8 @@ class IncrementalUpdate:
         billed_changes = detect_billed_changes(evidence.bills, pool, known_changes, len(evidence.firm_ids), version)
         dollar_models = {model.name for model in compress(pool, ~evidence.has_token_costs)}
         self._billed_changes = tuple(change for change in billed_changes if change.model not in dollar_models)
-        self.faults = list(list_billing_faults(evidence.bills, pool, self._billed_changes))
+        self._billing_faults = list(list_billing_faults(evidence.bills, pool, self._billed_changes))
+        self._recent_faults: Future[list[Fault]] | None = None
         if previous:
             changes = tuple(change for change in previous.header.model_changes if not change.is_billed)
             previous = TableData(msgspec.structs.replace(previous.header, model_changes=changes), previous.arrays)
@@ -92,7 +94,7 @@ class IncrementalUpdate:
         self._residuals = TableResiduals(evidence, table, self.is_sequential, executor)
         self._analysis = ChangeAnalysis(self._residuals, previous.header.models, version, is_updated, executor)
         self.changes = tuple(self._analysis.changes)
-        self.faults += list_recent_faults(self._residuals, self._analysis.shifts)
+        self._recent_faults = executor.submit(list, list_recent_faults(self._residuals, self._analysis.shifts))
         # A summary from before a declared change holds bills at the replaced list prices.
         declared_versions = {change.model: change.since_version for change in self.changes if change.is_declared}
         self._billed_changes = tuple(
@@ -105,6 +107,9 @@ class IncrementalUpdate:
         self.evidence = self._analysis.restate_evidence()
         if evidence.is_reused.any() and routed_share < _MIN_ROUTED_SHARE:
             self.evidence = shift_reused_uploads(self.evidence, table, executor)
+
+    def list_faults(self) -> list[Fault]:
+        return self._billing_faults + (self._recent_faults.result() if self._recent_faults else [])
 
     def complete_table(self, fitted: TableData, metric: Metric) -> TableData:
         arrays = fitted.arrays
@@ -131,7 +136,7 @@ class IncrementalUpdate:
             if change.metric == "quality":
                 start_versions[change.model] = max(start_versions[change.model], change.since_version)
         first_periods = self._residuals.periods.searchsorted([*start_versions.values()])
-        occupied_regions = find_regions(previous.arrays, self.evidence.centroids)
+        occupied_regions = find_regions(previous.arrays, self.evidence.centroids, self._executor)
         is_kept = np.isin(np.arange(len(previous.arrays.region_weights)), occupied_regions)
         prior, posterior = (
             add_new_estimates(arrays, is_kept, fitted, self._is_adopted, metric)

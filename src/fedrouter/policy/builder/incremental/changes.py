@@ -8,6 +8,7 @@ from collections.abc import Sequence
 from concurrent.futures import Executor
 from dataclasses import replace
 from functools import partial
+from itertools import chain
 
 import msgspec
 import numpy as np
@@ -18,7 +19,7 @@ from fedrouter.formats.table import ModelChange
 from fedrouter.numerics.arrays import Array
 from fedrouter.policy.builder.bills import FULL_PAYER_COUNT
 from fedrouter.policy.builder.evidence import Evidence, merge_periods
-from fedrouter.policy.builder.incremental.contrasts import COST, QUALITY, ContrastFunction, PeriodComparison
+from fedrouter.policy.builder.incremental.contrasts import COST, QUALITY, ContrastFunction, Metric, PeriodComparison
 from fedrouter.policy.builder.incremental.residuals import TableResiduals
 from fedrouter.policy.builder.settings import FALSE_POSITIVE_RATE
 
@@ -62,23 +63,26 @@ class ChangeAnalysis:
         is_candidate[:, 0] = False
         self.shifts = np.zeros((2, evidence.model_count, len(residuals.periods), len(topics.query_shares)))
         self.table_steps = np.zeros_like(self.shifts[:, :, 0])
-        self.changes: list[ModelChange] = []
         self.improvement_factors = np.zeros((evidence.model_count, len(topics.scan.priors)))
-        comparisons = executor.map(residuals.compare_periods, (QUALITY, COST), [topics.region_topics] * 2)
-        for index, comparison in enumerate(comparisons):
+
+        def analyze_metric(index: int, metric: Metric) -> list[ModelChange]:
+            comparison, changes = residuals.compare_periods(metric, topics.region_topics), []
             for model in range(evidence.model_count):
                 candidates = np.flatnonzero(is_candidate[model])[-_MAX_CANDIDATE_COUNT:].tolist()
                 history = _ModelHistory(residuals, comparison, model, version)
-                if comparison.metric is COST:
+                if metric is COST:
                     self.table_steps[index, model] = history.record_price_change(previous_pool, candidates)
-                if is_sequential[model] and comparison.metric is QUALITY:
+                if is_sequential[model] and metric is QUALITY:
                     self.table_steps[index, model] = history.compare_with_table(candidates)
                 else:
                     history.compare_with_earlier_periods(candidates)
-                if comparison.metric is QUALITY:
+                if metric is QUALITY:
                     self.improvement_factors[model] = history.increase_factors
                 self.shifts[index, model] = history.shifts
-                self.changes += history.changes
+                changes += history.changes
+            return changes
+
+        self.changes = list(chain(*executor.map(analyze_metric, range(2), (QUALITY, COST))))
 
     def restate_evidence(self) -> Evidence:
         """Return the evidence at the models' present levels, with its periods merged between changes of quality."""

@@ -1,7 +1,6 @@
 """One round's cells beside the previous table's predictions for them, by period and topic."""
 
 from concurrent.futures import Executor
-from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -10,15 +9,14 @@ from scipy.special import expit
 from fedrouter.formats.period_sums import INITIAL_PERIOD
 from fedrouter.formats.table import TableArrays, TableData
 from fedrouter.numerics.arrays import Array
-from fedrouter.numerics.clustering import fit_clusters
+from fedrouter.numerics.clustering import fit_clusters, run_on_chunks
+from fedrouter.policy.builder.center_estimates import estimate_centroids
 from fedrouter.policy.builder.evidence import Evidence
 from fedrouter.policy.builder.incremental.contrasts import QUALITY, Metric, Observations, PeriodComparison
 from fedrouter.policy.builder.incremental.periods import list_common_periods
 from fedrouter.policy.builder.incremental.spatial_scan import SpatialScan
 from fedrouter.policy.table.pricing import remove_input_costs
-from fedrouter.policy.table.reference import Estimates, compute_center_estimates
 
-_CHUNK_ROW_COUNT = 4096
 _MAX_TOPIC_COUNT = 64
 # A point is in a new topic if its projection on the center of its region is less than this share of that center.
 _MIN_PROJECTION_SHARE = 0.6
@@ -49,9 +47,7 @@ class TableResiduals:
         self.periods = np.append(INITIAL_PERIOD, list_common_periods(evidence))
         self.cell_periods = self.periods.searchsorted(evidence.cell_periods, "right") - 1
         self.topics, self.evidence, arrays = _group_regions(self.table), evidence, self.table.arrays
-        chunks = np.array_split(evidence.centroids, 1 + len(evidence.centroids) // _CHUNK_ROW_COUNT)
-        parts = executor.map(partial(compute_center_estimates, remove_input_costs(self.table)), chunks)
-        estimates = Estimates(*map(np.concatenate, zip(*parts, strict=True)))
+        estimates = estimate_centroids(remove_input_costs(self.table), evidence.centroids, executor)
         cells = centroids, models = evidence.cell_centroids, evidence.cell_models
         self.cell_regions = estimates.regions[centroids]
         self._quality = expit(QUALITY.link(estimates.quality[cells]) + evidence.cell_quality_offsets)
@@ -64,7 +60,7 @@ class TableResiduals:
         tokens = evidence.cell_input_tokens
         tokens = np.where(np.isnan(tokens), arrays.typical_input_tokens[self.cell_regions] * factors, tokens)
         self._costs += tokens * (arrays.input_token_costs * ~evidence.has_token_costs)[models]
-        is_new_topic = find_new_topics(arrays, evidence.centroids, estimates.regions)
+        is_new_topic = find_new_topics(arrays, evidence.centroids, estimates.regions, executor=executor)
         # A model cannot have changed in a group of regions in which it was never evaluated.
         is_evaluated = np.zeros((len(arrays.quality_slopes), evidence.model_count), bool)
         np.logical_or.at(is_evaluated, arrays.slope_groups[:-1], arrays.sample_counts[:-1] > 0)
@@ -74,7 +70,7 @@ class TableResiduals:
         # See journal/bug-merged-clusters-cause-false-changes.md.
         may_have_merged = is_sequential | ~np.isin(evidence.firms, evidence.firms[centroids[~evidence.cell_is_routed]])
         if may_have_merged.any():
-            is_mixed = find_new_topics(arrays, evidence.centroids, estimates.regions, _MIN_UNMIXED_SHARE)
+            is_mixed = find_new_topics(arrays, evidence.centroids, estimates.regions, _MIN_UNMIXED_SHARE, executor)
             is_omitted = (may_have_merged & is_mixed)[centroids] & evidence.cell_is_routed
             counts = evidence.cell_counts * (self._is_predicted & evidence.cell_is_routed)
             if counts @ is_omitted <= _MAX_OMITTED_SHARE * counts.sum():
@@ -102,18 +98,27 @@ class TableResiduals:
         return observations.select_rows(self._is_predicted)
 
 
-def find_regions(arrays: TableArrays, points: Array) -> Array:
-    return np.asarray((points.astype(np.float32) @ arrays.region_vectors.T.astype(np.float32)).argmax(axis=1))
+def find_regions(arrays: TableArrays, points: Array, executor: Executor | None = None) -> Array:
+    vectors, regions = arrays.region_vectors.T.astype(np.float32), np.empty(len(points), np.intp)
+    points = points.astype(np.float32, copy=False)
+    run_on_chunks(lambda rows: (points[rows] @ vectors).argmax(axis=1, out=regions[rows]), len(points), executor)
+    return regions
 
 
 def find_new_topics(
-    arrays: TableArrays, points: Array, regions: Array, min_share: float = _MIN_PROJECTION_SHARE
-) -> Array:
+    arrays: TableArrays, points: Array, regions: Array, min_share: float = _MIN_PROJECTION_SHARE,
+    executor: Executor | None = None,
+) -> Array:  # fmt: skip
     """Return which means of queries lie outside the topics of their `regions`."""
     centers = arrays.region_centers.astype(np.float32)
     origin = centers.mean(axis=0)
-    offsets = centers - origin
-    products = np.einsum("ij,ij->i", points, offsets[regions]) - (offsets @ origin)[regions]
+    offsets, products = centers - origin, np.empty(len(points), np.result_type(points, centers))
+    run_on_chunks(
+        lambda rows: np.einsum("ij,ij->i", points[rows], offsets[regions[rows]], out=products[rows]),
+        len(points),
+        executor,
+    )
+    products -= (offsets @ origin)[regions]
     return np.asarray(products < min_share * (offsets**2).sum(axis=1)[regions])
 
 

@@ -10,6 +10,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from fedrouter.formats.federation import ModelSpec
 from fedrouter.numerics.clustering import compute_squared_norms, fit_clusters, run_on_chunks
+from fedrouter.numerics.grouping import rank_keys
 from fedrouter.policy.builder.evidence import Evidence
 from fedrouter.policy.builder.model.directions import compute_linear_directions, select_features
 from fedrouter.policy.builder.model.query_spread import QuerySpread, estimate_query_spread
@@ -23,6 +24,7 @@ _REGIONS_PER_GROUP = 10
 # A centroid is of another topic, which has no region, if its projection on its region's center is less than this share
 # of that center. Both are measured from the mean region.
 _MIN_PROJECTION_SHARE = 0.4
+_MEAN_NAMES = ("quality", "costs", "dollars", "input_tokens", "cached_tokens", "quality_offsets", "cost_offsets")
 
 
 @dataclass(frozen=True, eq=False)
@@ -49,14 +51,13 @@ class Design:
     centroid_shares: NDArray[np.float32]  # [N]; of the firm's queries in the region.
     centroid_features: NDArray[np.float32]  # [N, F]
     spread: QuerySpread
-    block_starts: NDArray[np.intp]  # [G * M + 1]; the first cell of each group and model.
-    features: NDArray[np.float32]  # [C, F]; relative to the region's center.
     mixture_distances: NDArray[np.float32]  # [C]; squared distance from the center that features and noise leave.
     centroids: NDArray[np.intp]  # [C]
     models: NDArray[np.intp]  # [C]
     firms: NDArray[np.intp]  # [C]
     firm_models: NDArray[np.intp]  # [C]
     region_models: NDArray[np.intp]  # [C]
+    group_models: NDArray[np.intp]  # [C]
     contributions: NDArray[np.intp]  # [C]; one index per firm, region and model.
     contribution_firm_models: NDArray[np.intp]  # The firm and model of each contribution.
     contribution_region_models: NDArray[np.intp]
@@ -106,9 +107,17 @@ def create_design(
     group_count = int(np.clip(region_count // _REGIONS_PER_GROUP, 1, settings.max_group_count))
     region_groups = fit_clusters(points, group_count, seed=settings.seed).labels
 
-    spreads, (deviations, gains) = compute_spreads(evidence.centroids), select_features(regions.spectrum, settings)
+    seeds = range(settings.seed, settings.seed + settings.tree_count)
+    trees = executor.submit(lambda: [create_tree(points, settings.branching, seed) for seed in seeds])
+    firm_regions = rank_keys(evidence.firms * region_count + regions.labels)
+    future_cells = executor.submit(_arrange_cells, evidence, regions, region_groups, firm_regions, executor)
+
+    spreads, (deviations, gains) = (
+        compute_spreads(evidence.centroids, executor),
+        select_features(regions.spectrum, settings),
+    )
     directions = regions.spectrum.directions[: len(gains)]
-    linear_directions = compute_linear_directions(evidence, regions.spectrum, settings)
+    linear_directions = compute_linear_directions(evidence, regions.spectrum, settings, executor)
     coordinates = np.empty((len(spreads), len(linear_directions)), np.float32)
     features, distances = np.empty((len(spreads), len(directions)), np.float32), np.empty_like(spreads)
     offsets, is_in_topic = regions.centers - regions.centers.mean(axis=0), np.empty(len(spreads), bool)
@@ -125,26 +134,15 @@ def create_design(
     features /= deviations
     distances = np.maximum(distances - spreads / evidence.sizes, 0).astype(np.float32)
 
-    blocks = region_groups[regions.labels[evidence.cell_centroids]] * model_count + evidence.cell_models
-    order = np.argsort(blocks.astype(np.uint16), kind="stable")
-    centroids, models = evidence.cell_centroids[order], evidence.cell_models[order]
-    firm_regions = np.unique(evidence.firms * region_count + regions.labels, return_inverse=True)[1]
-    contribution_keys = firm_regions[centroids] * model_count + models
-    firms = evidence.firms[centroids]
-    contributions = (np.cumsum(np.bincount(contribution_keys) > 0) - 1)[contribution_keys]
-    firm_models, region_models = firms * model_count + models, regions.labels[centroids] * model_count + models
-    contribution_firm_models, contribution_region_models = np.empty((2, contributions.max() + 1), np.intp)
-    contribution_firm_models[contributions], contribution_region_models[contributions] = firm_models, region_models
-    counts = evidence.cell_counts[order]
-    sample_counts = sum_cells(region_models, counts, region_count, model_count)
-    firm_counts = sum_cells(contribution_region_models, None, region_count, model_count)
-    source_counts = sum_cells(firm_models, counts, len(evidence.firm_ids), model_count)
+    spread = executor.submit(estimate_query_spread, features, distances, evidence.sizes, firm_regions)
+    counts, cells = future_cells.result()
+    topic_counts = np.bincount(cells["contributions"], counts * is_in_topic[cells["centroids"]])
     return Design(
         model_count=model_count,
         firm_count=len(evidence.firm_ids),
         region_count=region_count,
         similarity=Similarity(pool),
-        trees=[create_tree(points, settings.branching, settings.seed + index) for index in range(settings.tree_count)],
+        trees=trees.result(),
         region_groups=region_groups,
         feature_directions=directions / deviations[:, None],
         feature_gains=gains,
@@ -159,31 +157,48 @@ def create_design(
         centroid_sizes=evidence.sizes,
         centroid_shares=(evidence.sizes / np.bincount(firm_regions, evidence.sizes)[firm_regions]).astype(np.float32),
         centroid_features=features,
-        spread=estimate_query_spread(features, distances, evidence.sizes, firm_regions),
-        block_starts=np.searchsorted(blocks[order], np.arange((region_groups.max() + 1) * model_count + 1)),
-        features=features[centroids],
-        mixture_distances=distances[centroids],
-        centroids=centroids,
-        models=models,
-        firms=firms,
-        firm_models=firm_models,
-        region_models=region_models,
-        contributions=contributions,
-        contribution_firm_models=contribution_firm_models,
-        contribution_region_models=contribution_region_models,
-        contribution_counts=np.bincount(contributions, counts).astype(np.float64),
-        contribution_topic_shares=np.bincount(contributions, counts * is_in_topic[centroids])
-        / np.bincount(contributions, counts),
-        sample_counts=np.vstack([sample_counts, sample_counts.sum(axis=0)]),
-        firm_counts=np.vstack([firm_counts, np.count_nonzero(source_counts, axis=0)]),
-        source_counts=source_counts,
-        input_tokens=evidence.cell_input_tokens[order].astype(np.float32),
-        cached_tokens=evidence.cell_cached_tokens[order].astype(np.float32),
-        dollars=evidence.cell_dollars[order].astype(np.float32),
-        is_routed=evidence.cell_is_routed[order],
-        quality_offsets=evidence.cell_quality_offsets[order].astype(np.float32),
-        cost_offsets=evidence.cell_cost_offsets[order].astype(np.float32),
-        counts=counts.astype(np.float32),
-        quality=evidence.cell_quality[order].astype(np.float32),
-        costs=evidence.cell_costs[order].astype(np.float32),
+        spread=spread.result(),
+        mixture_distances=distances[cells["centroids"]],
+        contribution_topic_shares=topic_counts / cells["contribution_counts"],
+        **cells,
     )
+
+
+def _arrange_cells(
+    evidence: Evidence, regions: Regions, region_groups: NDArray[np.intp], firm_regions: NDArray[np.intp],
+    executor: Executor,
+) -> tuple[NDArray[np.float64], dict[str, Any]]:  # fmt: skip
+    """Return the sorted cells' counts in float64, and the fields of Design that do not depend on any feature."""
+    model_count, region_count = evidence.model_count, len(regions.centers)
+    group_models = region_groups[regions.labels[evidence.cell_centroids]] * model_count + evidence.cell_models
+    order = np.argsort(group_models.astype(np.uint16), kind="stable")
+    means = {
+        name: executor.submit(lambda values: values.astype(np.float32)[order], getattr(evidence, f"cell_{name}"))
+        for name in _MEAN_NAMES
+    }
+    centroids, models = evidence.cell_centroids[order], evidence.cell_models[order]
+    firms, contributions = evidence.firms[centroids], rank_keys(firm_regions[centroids] * model_count + models)
+    firm_models, region_models = firms * model_count + models, regions.labels[centroids] * model_count + models
+    contribution_firm_models, contribution_region_models = np.empty((2, contributions.max() + 1), np.intp)
+    contribution_firm_models[contributions], contribution_region_models[contributions] = firm_models, region_models
+    counts = evidence.cell_counts[order]
+    sample_counts = sum_cells(region_models, counts, region_count, model_count)
+    firm_counts = sum_cells(contribution_region_models, None, region_count, model_count)
+    source_counts = sum_cells(firm_models, counts, len(evidence.firm_ids), model_count)
+    return counts, {name: future.result() for name, future in means.items()} | {
+        "centroids": centroids,
+        "models": models,
+        "firms": firms,
+        "firm_models": firm_models,
+        "region_models": region_models,
+        "group_models": group_models[order],
+        "contributions": contributions,
+        "contribution_firm_models": contribution_firm_models,
+        "contribution_region_models": contribution_region_models,
+        "contribution_counts": np.bincount(contributions, counts).astype(np.float64),
+        "sample_counts": np.vstack([sample_counts, sample_counts.sum(axis=0)]),
+        "firm_counts": np.vstack([firm_counts, np.count_nonzero(source_counts, axis=0)]),
+        "source_counts": source_counts,
+        "is_routed": evidence.cell_is_routed[order],
+        "counts": counts.astype(np.float32),
+    }

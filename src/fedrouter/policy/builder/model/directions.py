@@ -1,10 +1,12 @@
 """The directions in embedding space along which the regression has slopes."""
 
+from concurrent.futures import Executor
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from fedrouter.numerics.chunked import sum_chunks
 from fedrouter.numerics.clustering import compute_cluster_means
 from fedrouter.policy.builder.evidence import Evidence
 from fedrouter.policy.builder.regions import Spectrum
@@ -37,17 +39,19 @@ def select_features(spectrum: Spectrum, settings: PolicySettings) -> Features:
     return Features(np.sqrt(variances[kept]), gains[kept].astype(np.float32))
 
 
-def compute_linear_directions(evidence: Evidence, spectrum: Spectrum, settings: PolicySettings) -> NDArray[np.float32]:
+def compute_linear_directions(
+    evidence: Evidence, spectrum: Spectrum, settings: PolicySettings, executor: Executor
+) -> NDArray[np.float32]:
     """Return directions [L, D] that are uncorrelated over queries, first those along which firms differ most.
 
     Firms differ in their mix of subjects and tasks, while wording averages out over a log. The leading directions
     therefore tend to measure subjects and tasks, and the fit gives them a wider prior if the scores bear that out.
     """
-    variances, rotation = np.linalg.eigh(_estimate_query_covariance(evidence, spectrum))
+    variances, rotation = np.linalg.eigh(_estimate_query_covariance(evidence, spectrum, executor))
     variances = np.maximum(variances, 0) + _WHITENING_RIDGE * variances.mean() + 1e-9
     variances, rotation = (values[..., ::-1][..., : settings.max_linear_dimension] for values in (variances, rotation))
     whitening = (rotation * np.sqrt(variances.sum() / max(len(variances), 1) / variances)).T
-    means = compute_cluster_means(evidence.centroids, evidence.firms, evidence.sizes).centers
+    means = compute_cluster_means(evidence.centroids, evidence.firms, evidence.sizes, executor).centers
     means = means @ (whitening @ spectrum.directions).T
     weights = np.minimum(np.bincount(evidence.firms, evidence.sizes), _MAX_FIRM_WEIGHT)
     means = means - np.average(means, axis=0, weights=weights)
@@ -59,14 +63,21 @@ def compute_linear_directions(evidence: Evidence, spectrum: Spectrum, settings: 
     return np.asarray((directions / np.sqrt(directions**2 @ shares)[:, None]) @ spectrum.directions, np.float32)
 
 
-def _estimate_query_covariance(evidence: Evidence, spectrum: Spectrum) -> NDArray[np.float64]:
+def _estimate_query_covariance(evidence: Evidence, spectrum: Spectrum, executor: Executor) -> NDArray[np.float64]:
     """Return the covariance [B, B] of single queries along the spectrum's directions. See journal/query-covariance.md.
 
     It is that of the centroids plus that of the queries around them. A centroid's norm gives the latter's trace, and
     the centroids' scatter within regions gives its shape, because that scatter is mostly sampling noise.
     """
     rows = slice(None, None, 1 + len(evidence.sizes) // _MAX_COVARIANCE_ROW_COUNT)
-    weights = np.minimum(evidence.sizes[rows], _MAX_CENTROID_WEIGHT)
-    between = np.cov(evidence.centroids[rows] @ spectrum.directions.T, rowvar=False, ddof=0, aweights=weights)
+    centroids, weights = evidence.centroids[rows], np.minimum(evidence.sizes[rows], _MAX_CENTROID_WEIGHT)
+    weights /= weights.sum()
+    mean = sum_chunks(lambda chunk: weights[chunk] @ centroids[chunk], len(weights), executor).astype(np.float32)
+
+    def compute_scatter(chunk: slice) -> NDArray[np.float64]:
+        deviations = ((centroids[chunk] - mean) @ spectrum.directions.T) * np.sqrt(weights[chunk, None])
+        return np.asarray(deviations.T @ deviations)
+
+    between = sum_chunks(compute_scatter, len(weights), executor)
     shares = spectrum.variances / (spectrum.variances.sum(dtype=float) + 1e-30)
     return np.asarray(between + np.diag(spectrum.query_variance * spectrum.directions.shape[1] * shares))

@@ -3,11 +3,13 @@
 `update` refits a term to `residuals`, the working response minus all other terms, with `weights` as precisions.
 """
 
+from concurrent.futures import Executor
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
+from fedrouter.policy.builder.model.cell_kernels import multiply_row_pairs, sum_normal_equations
 from fedrouter.policy.builder.model.design import Design
 from fedrouter.policy.builder.model.shrinkage import LEVEL_COUNT, Floats, TreePosterior, TreeSolver
 from fedrouter.policy.builder.model.similarity import MIN_VARIANCE, PRIOR_COUNTS, Deviations, ModelCovariance
@@ -55,12 +57,14 @@ class RegionEffects:
             design.trees[tree_index], covariances, precisions, design.similarity, self.loadings, own_variances
         )
 
-    def average_trees(self, precisions: Floats, weighted_sums: Floats) -> tuple[Floats, Floats]:
+    def average_trees(self, precisions: Floats, weighted_sums: Floats, executor: Executor) -> tuple[Floats, Floats]:
         """Return the posterior means [K, M] averaged over the trees, and their variances."""
-        posteriors = [
-            self.create_solver(precisions, index).compute_posterior(weighted_sums)[:2]
-            for index in range(len(self._design.trees))
-        ]
+        posteriors = list(
+            executor.map(
+                lambda index: self.create_solver(precisions, index).compute_posterior(weighted_sums)[:2],
+                range(len(self._design.trees)),
+            )
+        )
         scores, variances = np.mean(posteriors, axis=0)
         # The covariances are fitted on the first tree, and can be far too narrow for another.
         errors = np.sqrt(self.variances)
@@ -77,11 +81,13 @@ class RegionEffects:
         residuals = (weighted_sums - precisions * self.scores) / residual_precisions
         variances = np.maximum(1 / residual_precisions - self.outlier_variances, 0)
         excess = np.maximum(residuals**2 - self._settings.outlier_deviations**2 * variances, 0)
-        sample_counts, firm_counts = self._design.count_evidence(is_excluded)
-        is_well_observed = (sample_counts >= _MIN_OUTLIER_SAMPLE_COUNT) & (firm_counts >= _MIN_OUTLIER_FIRM_COUNT)
+        if not self._update_count or not np.array_equal(is_excluded, self._was_excluded):
+            samples, firms = self._design.count_evidence(is_excluded)
+            self._is_well_observed = (samples >= _MIN_OUTLIER_SAMPLE_COUNT) & (firms >= _MIN_OUTLIER_FIRM_COUNT)
+            self._was_excluded: NDArray[np.bool_] = is_excluded.copy()
         self._update_count += 1
         step = (excess - self.outlier_variances) / (1 + (self._update_count > _UNDAMPED_UPDATE_COUNT))
-        self.outlier_variances = np.where(is_well_observed, self.outlier_variances + step, 0)
+        self.outlier_variances = np.where(self._is_well_observed, self.outlier_variances + step, 0)
 
     def list_gradients(self, posterior: TreePosterior) -> list[Floats]:
         """Return each level's gradients, in units of the models' own deviation."""
@@ -122,19 +128,17 @@ class RegionEffects:
 class SlopeEffects:
     """One slope per group of regions, feature and model, shrunk toward a global slope and that toward 0."""
 
-    def __init__(self, design: Design, settings: PolicySettings) -> None:
-        self._design, self._settings = design, settings
-        group_count, feature_count = int(design.region_groups.max()) + 1, design.features.shape[1]
+    def __init__(self, design: Design, settings: PolicySettings, executor: Executor) -> None:
+        self._design, self._settings, self._executor = design, settings, executor
+        group_count, feature_count = int(design.region_groups.max()) + 1, len(design.feature_directions)
         # Of a group's deviation and of the global slope. They start small: with few centroids they barely move.
         self.covariances = [
             ModelCovariance(design.similarity, 3 * variance, variance, settings.covariance_prior_count)
             for variance in (3e-6, 1e-5)
         ]
-        self._blocks = [
-            slice(*bounds) for bounds in zip(design.block_starts[:-1], design.block_starts[1:], strict=True)
-        ]
         self.slopes = np.zeros((group_count, design.model_count, feature_count))
         self.global_slopes = np.zeros(self.slopes.shape[1:])
+        self._linear_features = design.linear_directions @ np.linalg.pinv(design.feature_directions)
         # Most features have no effect and a few have a large one, so each scales the prior of each level.
         self._scales = np.ones((2, feature_count))
         self.parameter_count = 0.0
@@ -147,14 +151,16 @@ class SlopeEffects:
 
     def update(self, residuals: Cells, weights: Cells, linear_coefficients: Floats) -> None:
         """Make one Gauss-Seidel pass over the features, which are nearly uncorrelated."""
-        features, (group_count, _, feature_count) = self._design.features, self.slopes.shape
+        design, (group_count, model_count, feature_count) = self._design, self.slopes.shape
         if feature_count == 0:
             return
-        grams, moments = np.zeros((*self.slopes.shape, feature_count)), np.zeros(self.slopes.shape)
-        for index, block in zip(np.ndindex(self.slopes.shape[:2]), self._blocks, strict=True):
-            if block.start < block.stop:
-                weighted = features[block] * weights[block, None]
-                grams[index], moments[index] = weighted.T @ features[block], residuals[block] @ weighted
+        features = design.centroid_features, design.centroids
+        grams, moments = (
+            sums.reshape(group_count, model_count, *sums.shape[1:])
+            for sums in sum_normal_equations(
+                *features, residuals, weights, design.group_models, group_count * model_count, self._executor
+            )
+        )
         tree, deviations = [np.zeros(group_count, np.intp)], []
         for feature in range(feature_count):
             self.slopes[:, :, feature] = 0
@@ -178,10 +184,9 @@ class SlopeEffects:
             scales[:] = (squares + self._settings.slope_freedom) / (counts + self._settings.slope_freedom)
             total = Deviations(np.concatenate(gradients / np.sqrt(scales)[:, None, None]), informations.sum(axis=0))
             covariance.update(total)
-        directions, query_covariance = self._design.feature_directions, self._design.spread.covariance
-        linear_slopes = linear_coefficients.T @ self._design.linear_directions @ np.linalg.pinv(directions)
+        query_covariance, linear_slopes = design.spread.covariance, linear_coefficients.T @ self._linear_features
         leading = (self.slopes + linear_slopes)[:, :, : len(query_covariance)]
         variances = ((leading @ query_covariance) * leading).sum(axis=2)
-        for index, block in zip(np.ndindex(self.slopes.shape[:2]), self._blocks, strict=True):
-            self.values[block] = features[block] @ self.slopes[index].astype(np.float32)
-            self.query_variances[block] = self._within_shares[block] * float(variances[index])
+        slopes = self.slopes.reshape(-1, feature_count)
+        self.values = multiply_row_pairs(*features, slopes, design.group_models, self._executor)
+        self.query_variances = (self._within_shares * variances.ravel()[design.group_models]).astype(np.float32)

@@ -1,10 +1,11 @@
 """The regression's term for each firm: its grader, the selection of its rows, and how well each model serves it."""
 
-from itertools import pairwise
+from concurrent.futures import Executor
 
 import numpy as np
 from numpy.typing import NDArray
 
+from fedrouter.policy.builder.model.cell_kernels import sum_normal_equations
 from fedrouter.policy.builder.model.design import Design, sum_cells
 from fedrouter.policy.builder.model.effects import ROOT_VARIANCE, Cells
 from fedrouter.policy.builder.model.joint_fit import SourcePrior
@@ -25,16 +26,12 @@ class FirmEffects:
     All have Student t priors, under which one extreme firm does not move the others.
     """
 
-    def __init__(self, design: Design, selection_count: int, grader_count: int, settings: PolicySettings) -> None:
+    def __init__(
+        self, design: Design, selection_count: int, grader_count: int, settings: PolicySettings, executor: Executor
+    ) -> None:
         basis_count, shape = 1 + selection_count + grader_count, (design.firm_count, design.model_count)
-        self._design, self._settings = design, settings
+        self._design, self._settings, self._executor = design, settings, executor
         self._basis_count, self._selection_count = basis_count, selection_count
-        self._order = np.argsort(design.firm_models, kind="stable")
-        sorted_firm_models = design.firm_models[self._order]
-        self._run_starts = np.flatnonzero(np.diff(sorted_firm_models, prepend=-1))
-        self._run_firm_models = np.divmod(sorted_firm_models[self._run_starts], design.model_count)
-        firm_starts = np.searchsorted(sorted_firm_models, np.arange(design.firm_count + 1) * design.model_count)
-        self._firm_rows = [slice(*bounds) for bounds in pairwise(firm_starts.tolist())]
         # The variance of the sources starts wide, so that the regions do not absorb a source's wrong level.
         self.variances = np.concatenate([[0.1], np.full(basis_count - 1, 1e-3), np.full(design.model_count, 1.0)])
         self._scales = np.ones((design.firm_count, len(self.variances)))
@@ -114,16 +111,15 @@ class FirmEffects:
 
     def _compute_normal_equations(self, residuals: Cells, weights: Cells, bases: list[Cells]) -> tuple[Floats, ...]:
         """Return each firm's Gram matrix as its parts [b, b], [M, b] and the diagonal [M], and its moments [b + M]."""
-        design = self._design
-        # Rows: the constant, the bases and the residuals. Cells are sorted by firm and model.
-        values = np.stack([np.ones_like(weights), *(entry[self._order] for entry in (*bases, residuals))])
-        weighted = values * weights[self._order]
-        sums = np.zeros((design.firm_count, design.model_count, len(values)))
-        sums[self._run_firm_models] = np.add.reduceat(weighted, self._run_starts, axis=1, dtype=np.float64).T
-        products = np.stack([weighted[:-1, rows] @ values[:, rows].T for rows in self._firm_rows], dtype=np.float64)
-        # Sums in float32 would not match those per model, and the matrix could become indefinite.
-        products[:, 0], products[:, :, 0] = sums.sum(axis=1), sums[:, :, :-1].sum(axis=1)
-        return products[:, :, :-1], sums[:, :, :-1], sums[:, :, 0], np.hstack([products[:, :, -1], sums[:, :, -1]])
+        design, features = self._design, np.column_stack([np.ones_like(weights), *bases])
+        rows, source_count = np.arange(len(features)), design.source_counts.size
+        grams, moments = (
+            sums.reshape(*design.source_counts.shape, *sums.shape[1:])
+            for sums in sum_normal_equations(
+                features, rows, residuals, weights, design.firm_models, source_count, self._executor
+            )
+        )
+        return grams.sum(axis=1), grams[:, :, 0], grams[:, :, 0, 0], np.hstack([moments.sum(axis=1), moments[:, :, 0]])
 
     def _update_variances(self, squares: Floats, uncertainty_ratios: Floats) -> None:
         """`uncertainty_ratios` are posterior over prior variances; 1 minus each is an effective observation count."""

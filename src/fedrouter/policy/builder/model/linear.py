@@ -3,13 +3,16 @@
 A text's task, subject and difficulty vary independently, so regions cannot hold all their combinations.
 """
 
+from concurrent.futures import Executor
 from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
 from scipy import sparse
 
+from fedrouter.numerics.chunked import multiply_rows, sum_chunks
 from fedrouter.numerics.clustering import compute_squared_norms
+from fedrouter.policy.builder.model.cell_kernels import CHUNK_CELL_COUNT
 from fedrouter.policy.builder.model.design import Design
 from fedrouter.policy.builder.model.effects import Cells
 from fedrouter.policy.builder.model.shrinkage import Floats, TreeSolver
@@ -69,16 +72,16 @@ class LinearEffects:
     `joint_fit` solves for each step together with the regions and the sources.
     """
 
-    def __init__(self, design: Design, settings: PolicySettings) -> None:
-        self._design, self._settings = design, settings
+    def __init__(self, design: Design, settings: PolicySettings, executor: Executor | None = None) -> None:
+        self._design, self._settings, self._executor = design, settings, executor
         self._bands = np.searchsorted(_BAND_STARTS, np.arange(len(design.linear_directions)), "right")
         self._variances = np.full(len(self._bands), _INITIAL_VARIANCE)
         self.covariance = ModelCovariance(design.similarity, 2 / 3, 1 / 3, _COVARIANCE_PRIOR_COUNT)
-        order = np.argsort(design.models, kind="stable")
+        order = np.argsort(design.models.astype(np.uint16), kind="stable")
         starts = np.searchsorted(design.models[order], np.arange(design.model_count + 1))
         self._model_cells = [order[start:end] for start, end in pairwise(starts)]
         self.coefficients: Floats = np.zeros((len(self._bands), design.model_count))
-        self._squared_norms = compute_squared_norms(design.centroid_coordinates)
+        self._squared_norms = compute_squared_norms(design.centroid_coordinates, executor)
         self._centroid_order = np.argsort(design.centroids, kind="stable")
         # The `gram_weights` and `grams` of the last iteration's system.
         self._hessians = (
@@ -91,39 +94,44 @@ class LinearEffects:
     def create_system(self, residuals: Cells, weights: Cells) -> LinearSystem:
         """`residuals` are net of all terms, this one included."""
         design, coordinates = self._design, self._design.centroid_coordinates
-        (old_weights, old_grams), grams = self._hessians, np.zeros_like(self._hessians[1])
-        old_totals, totals = (
-            np.bincount(design.models, values, len(grams)) + 1e-20 for values in (old_weights, weights)
-        )
-        ratios = np.minimum(totals / old_totals, 1e6).astype(np.float32)
-        changes = np.bincount(design.models, np.abs(old_weights * ratios[design.models] - weights), len(grams)) / totals
-        for model, cells in enumerate(self._model_cells):
-            if changes[model] < _MAX_WEIGHT_CHANGE or not len(cells):
-                grams[model] = ratios[model] * old_grams[model]
-                continue
-            sizes = weights[cells] * self._squared_norms[design.centroids[cells]].astype(np.float64)
+        (old_weights, old_grams), gram_weights = self._hessians, np.empty_like(weights)
+        grams = np.empty_like(old_grams)
+
+        def update_hessian(model: int) -> None:
+            cells = self._model_cells[model]
+            old, new = old_weights[cells], weights[cells]
+            old_total, total = (values.sum(dtype=np.float64) + 1e-20 for values in (old, new))
+            ratio = np.float32(min(total / old_total, 1e6))
+            if np.abs(old * ratio - new).sum(dtype=np.float64) < _MAX_WEIGHT_CHANGE * total:
+                gram_weights[cells], grams[model] = ratio * old, ratio * old_grams[model]
+                return
+            sizes = new * self._squared_norms[design.centroids[cells]].astype(np.float64)
             shares = np.minimum(_MAX_HESSIAN_CELL_COUNT * sizes / (sizes.sum() + 1e-30), 1)
             shares = shares if len(cells) > _MAX_HESSIAN_CELL_COUNT else np.ones_like(shares)
             is_sampled = np.diff(np.floor(shares.cumsum()), prepend=0) > 0
-            scales = np.sqrt(weights[cells[is_sampled]] / shares[is_sampled], dtype=np.float32)
+            scales = np.sqrt(new[is_sampled] / shares[is_sampled], dtype=np.float32)
             sample = coordinates[design.centroids[cells[is_sampled]]] * scales[:, None]
-            grams[model] = sample.T @ sample
+            gram_weights[cells], grams[model] = new, sample.T @ sample
             np.fill_diagonal(grams[model], grams[model].diagonal() * (1 + _DAMPING * (1 - is_sampled.mean())))
-        is_reused = (changes < _MAX_WEIGHT_CHANGE)[design.models]
-        hessians = np.where(is_reused, old_weights * ratios[design.models], weights), grams
-        # In the order of the centroids, the product reads `coordinates` once.
-        order, shape = self._centroid_order, (design.model_count, len(coordinates))
-        indices = design.models[order], design.centroids[order]
-        moments = sparse.coo_array(((weights * residuals).astype(np.float32)[order], indices), shape) @ coordinates
+
+        def sum_moments(chunk: slice) -> Floats:
+            # In the order of the centroids, the product reads `coordinates` once.
+            cells, shape = self._centroid_order[chunk], (design.model_count, len(coordinates))
+            indices = design.models[cells], design.centroids[cells]
+            return np.asarray(sparse.coo_array((products[cells], indices), shape) @ coordinates)
+
+        is_large, products = len(weights) > CHUNK_CELL_COUNT, (weights * residuals).astype(np.float32)
+        list((self._executor.map if self._executor and is_large else map)(update_hessian, range(len(grams))))
+        moments = sum_chunks(sum_moments, len(weights), self._executor, CHUNK_CELL_COUNT)
         precision, variances = np.linalg.inv(self.covariance.matrix), self._variances[:, None]
         gradient = moments.T - self.coefficients @ precision / variances
-        return LinearSystem(gradient, *hessians, self.covariance.matrix, precision, variances)
+        return LinearSystem(gradient, gram_weights, grams, self.covariance.matrix, precision, variances)
 
     def apply_step(self, step: Floats, uncertainty: LinearUncertainty) -> None:
         """Add `step` [L, M], and raise the marginal likelihood of the prior, given its `uncertainty`."""
         design, self.coefficients, self._hessians = self._design, self.coefficients + step, uncertainty.hessians
-        values = design.centroid_coordinates @ self.coefficients.astype(np.float32)
-        self.values = values[design.centroids, design.models]
+        values = multiply_rows(design.centroid_coordinates, self.coefficients.astype(np.float32), self._executor)
+        self.values = values.ravel()[design.centroids * design.model_count + design.models]
         scaled, counts = self.coefficients / np.sqrt(self._variances)[:, None], uncertainty.parameter_counts
         gradients = np.linalg.solve(self.covariance.matrix, scaled.T).T
         squares = np.einsum("lm,lm->l", gradients, scaled)

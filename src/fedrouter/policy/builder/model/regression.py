@@ -7,6 +7,8 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy.special import expit, logit
 
+from fedrouter.numerics.chunked import multiply_rows
+from fedrouter.policy.builder.model.cell_kernels import multiply_row_pairs
 from fedrouter.policy.builder.model.design import MIN_COST, Design
 from fedrouter.policy.builder.model.effects import Cells, RegionEffects, SlopeEffects
 from fedrouter.policy.builder.model.firm_effects import FirmEffects
@@ -21,8 +23,10 @@ from fedrouter.policy.builder.screening import (
     FittedLevels,
     Screening,
     SourceMeans,
+    fit_cost_mixture,
     screen_sources,
 )
+from fedrouter.policy.builder.screening.discounts import Mixture
 from fedrouter.policy.builder.settings import PolicySettings
 
 # Bounds the working response of a cell whose fitted quality is near 0 or 1.
@@ -52,6 +56,9 @@ class Regression(ABC):
     # The number of covariates from `_compute_firm_bases` that describe selection, and of the others.
     basis_counts: tuple[int, int]
     joint_fit: JointFit
+    weights: Cells
+    capped_weights: Cells
+    _weights_with_excluded: tuple[Cells, Cells]
 
     def __init__(
         self,
@@ -60,11 +67,12 @@ class Regression(ABC):
         offsets: Cells,
         is_fitted: NDArray[np.bool_] | bool,
         settings: PolicySettings,
+        executor: Executor,
     ) -> None:
-        self.design, self.settings, self.initial_scores = design, settings, initial_scores
-        self.regions, self.slopes = RegionEffects(design, initial_scores, settings), SlopeEffects(design, settings)
-        self.linear = LinearEffects(design, settings)
-        self.firms = FirmEffects(design, *self.basis_counts, settings)
+        self.design, self.settings, self.initial_scores, self._executor = design, settings, initial_scores, executor
+        self.regions = RegionEffects(design, initial_scores, settings)
+        self.slopes, self.linear = SlopeEffects(design, settings, executor), LinearEffects(design, settings, executor)
+        self.firms = FirmEffects(design, *self.basis_counts, settings, executor)
         self.noise = NoiseModel(design, self.max_noise_variances)
         self._offsets, self._is_fitted = offsets + initial_scores.astype(np.float32)[design.models], is_fitted
         self._source_values: Cells = np.zeros_like(design.counts)
@@ -100,9 +108,7 @@ class Regression(ABC):
         is_settled = self.iteration_count >= self.min_iteration_count and self._change < self.settings.tolerance
         self.is_converged = is_settled and is_stable.all()
         self.is_excluded, is_included = is_excluded, ~is_excluded.ravel()[self.design.firm_models]
-        self._update_weights()
-        self.weights *= is_included
-        self.capped_weights *= is_included
+        self.weights, self.capped_weights = (values * is_included for values in self._weights_with_excluded)
 
     def unpool_scores(self, is_selected: NDArray[np.bool_]) -> None:
         """Stop shrinking the scores `is_selected` [K, M], so that their sources' effects do not absorb them."""
@@ -158,11 +164,12 @@ class Regression(ABC):
 
     def _update_weights(self) -> None:
         variances = self.noise.compute_variances(self._sampling_variances) * self.noise.get_dispersions()
-        self.weights: Cells = self._is_fitted / variances
+        self.weights = self._is_fitted / variances
         # A firm's cells in one region share an error, so their total weight is capped at its inverse variance.
         shared_variance = max(self.noise.variances[1], self.settings.min_firm_deviation**2)
         factors = 1 / (1 + shared_variance * np.bincount(self.design.contributions, self.weights))
-        self.capped_weights: Cells = self.weights * factors.astype(np.float32)[self.design.contributions]
+        self.capped_weights = self.weights * factors.astype(np.float32)[self.design.contributions]
+        self._weights_with_excluded = self.weights, self.capped_weights
 
     def _update_sources(self) -> None:
         design, effects = self.design, self.firms.source_effects
@@ -238,12 +245,13 @@ class QualityRegression(Regression):
     max_noise_variances = (1.5, 0.1, np.inf)
     basis_counts = (1, 2)
 
-    def __init__(self, design: Design, settings: PolicySettings) -> None:
+    def __init__(self, design: Design, settings: PolicySettings, executor: Executor) -> None:
+        selection = executor.submit(SelectionModel, design)
         sums = np.array([np.bincount(design.models, values, design.model_count) for values in (design.quality, None)])
         # An untried model starts from its family.
         totals, counts = np.where(sums[1] > 0, sums, sums @ design.similarity.kernels[0])
-        super().__init__(design, logit((totals + 0.5) / (counts + 1)), design.quality_offsets, True, settings)
-        self._selection = SelectionModel(design)
+        super().__init__(design, logit((totals + 0.5) / (counts + 1)), design.quality_offsets, True, settings, executor)
+        self._selection = selection.result()
 
     def _linearize(self, scores: Cells) -> tuple[Cells, Cells]:
         means = expit(scores / np.sqrt(1 + _ATTENUATION * self.slopes.query_variances))
@@ -264,8 +272,9 @@ class QualityRegression(Regression):
         region_scores = model_scores @ shares
         slopes = np.einsum("gmf,m->gf", self.slopes.slopes, shares).astype(np.float32)[design.region_groups]
         scores = region_scores.astype(np.float32)[design.centroid_regions]
-        scores += np.einsum("nf,nf->n", design.centroid_features, slopes[design.centroid_regions])
-        scores += design.centroid_coordinates @ (self.linear.coefficients @ shares).astype(np.float32)
+        rows, coefficients = np.arange(len(scores)), (self.linear.coefficients @ shares).astype(np.float32)
+        scores += multiply_row_pairs(design.centroid_features, rows, slopes, design.centroid_regions, self._executor)
+        scores += multiply_rows(design.centroid_coordinates, coefficients, self._executor)
         # Selection biases a model in proportion to how much its quality depends on difficulty.
         centered = region_scores - region_scores.mean()
         loadings = ((centered @ model_scores + 1) / (centered @ centered + 1)).astype(np.float32)
@@ -278,13 +287,13 @@ class CostRegression(Regression):
     max_noise_variances = (20.0, 0.5, np.inf)
     basis_counts = (0, 0)
 
-    def __init__(self, design: Design, settings: PolicySettings) -> None:
+    def __init__(self, design: Design, settings: PolicySettings, executor: Executor) -> None:
         self._log_costs, is_paid = np.log(np.maximum(design.costs, np.float32(MIN_COST))), design.costs > MIN_COST
         totals, counts = (
             np.bincount(design.models, is_paid * values, design.model_count) for values in (self._log_costs, 1)
         )
         means = np.where(counts > 0, totals / np.maximum(counts, 1), np.log(MIN_COST))
-        super().__init__(design, means, design.cost_offsets, is_paid, settings)
+        super().__init__(design, means, design.cost_offsets, is_paid, settings, executor)
 
     def _linearize(self, scores: Cells) -> tuple[Cells, Cells]:
         # A mean of logarithms is too low and a mean of ratios is not. Far from the fit, only the former converges.
@@ -299,11 +308,19 @@ class CostRegression(Regression):
 def fit_regressions(quality: Regression, cost: Regression, list_prices: Floats, executor: Executor) -> Screening:
     """Iterate both regressions to convergence. Every source is screened again after each iteration."""
     has_families = False
+
+    def iterate_cost() -> Mixture | None:
+        cost.iterate()
+        return fit_cost_mixture(cost.compute_levels().sources)
+
     for iteration in range(quality.settings.max_iteration_count):
-        list(executor.map(Regression.iterate, (quality, cost)))
+        if not cost.is_converged:
+            cost_mixture = executor.submit(iterate_cost)
+        quality.iterate()
         levels = quality.compute_levels()
         levels = levels._replace(sources=quality.firms.remove_constants(levels.sources, levels.is_excluded))
-        screening = screen_sources(quality.design, levels, cost.compute_levels(), list_prices)
+        mixture = cost_mixture.result()
+        screening = screen_sources(quality.design, levels, cost.compute_levels(), mixture, list_prices)
         # A firm with another unit or only discounts is used just for a model that no other firm has costs of.
         ratios = np.exp(screening.firm_cost_errors)
         has_other_unit = (ratios < MIN_FIRM_COST_RATIO) | (ratios > MAX_FIRM_COST_RATIO)

@@ -81,9 +81,9 @@ def count_firms(labels: NDArray[np.intp], firms: NDArray[np.intp], label_count: 
     return np.bincount(pairs[np.diff(pairs, prepend=-1) > 0] % label_count, minlength=label_count)
 
 
-def compute_spreads(centroids: NDArray[np.float32]) -> NDArray[np.float32]:
+def compute_spreads(centroids: NDArray[np.float32], executor: Executor) -> NDArray[np.float32]:
     """A centroid is a mean of unit vectors, so its norm gives the variance of its queries."""
-    return np.asarray(np.maximum(1 - compute_squared_norms(centroids), 1e-3))
+    return np.asarray(np.maximum(1 - compute_squared_norms(centroids, executor), 1e-3))
 
 
 def compute_merge_distances(centers: NDArray[np.float32], settings: PolicySettings) -> NDArray[np.float32]:
@@ -139,7 +139,7 @@ def fit_regions(evidence: Evidence, settings: PolicySettings, executor: Executor
             executor=executor,
         )
         totals = np.bincount(clustering.labels, sample_weights)
-        centers = compute_cluster_means(sample_centroids, clustering.labels, sample_weights).centers
+        centers = compute_cluster_means(sample_centroids, clustering.labels, sample_weights, executor).centers
         parents = _merge_regions(clustering.centers, totals, compute_merge_distances(centers, settings))
         unit_centers = normalize_rows(compute_cluster_means(clustering.centers, parents, totals).centers)
     min_firm_count = min(MIN_REGION_FIRM_COUNT, len(evidence.firm_ids))
@@ -162,10 +162,11 @@ def fit_regions(evidence: Evidence, settings: PolicySettings, executor: Executor
     # A centroid that fits no region still has a label, but should barely move that region's center.
     typicalities = 1 / (1 + np.minimum(distances / (settings.outlier_ratio * np.median(distances) + 1e-9), 10) ** 2)
     weights = _equalize_firms(weights * typicalities, labels, typicalities > 0.5, evidence)
-    clustering = compute_cluster_means(evidence.centroids, labels, weights)
+    clustering = compute_cluster_means(evidence.centroids, labels, weights, executor)
     weights = np.minimum(evidence.sizes, _MAX_FEATURE_WEIGHT) * typicalities
     variances, directions = _compute_residual_spectrum(evidence.centroids, clustering, weights)
-    query_variance = float(np.average(compute_spreads(evidence.centroids), weights=weights)) / directions.shape[1]
+    spreads = compute_spreads(evidence.centroids, executor)
+    query_variance = float(np.average(spreads, weights=weights)) / directions.shape[1]
     spectrum = Spectrum(directions[:_MAX_SPECTRUM_SIZE], variances[:_MAX_SPECTRUM_SIZE], query_variance)
     return Regions(*clustering, spectrum, metric)
 

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from fedrouter.policy.builder.evidence import is_evidence_thin
 from fedrouter.policy.builder.model.design import Design
 from fedrouter.policy.builder.model.shrinkage import Floats
-from fedrouter.policy.builder.screening.discounts import MIN_DISCOUNT, fit_mixture
+from fedrouter.policy.builder.screening.discounts import MIN_DISCOUNT, Mixture, fit_mixture
 from fedrouter.policy.builder.settings import compute_critical_score
 
 # With fewer firms, there is no majority to contradict.
@@ -102,10 +102,12 @@ class Screening(NamedTuple):
     is_cost_specialty: NDArray[np.bool_]  # [K, M]
 
 
-def screen_sources(design: Design, quality: FittedLevels, cost: FittedLevels, list_prices: Floats) -> Screening:
+def screen_sources(
+    design: Design, quality: FittedLevels, cost: FittedLevels, mixture: Mixture | None, list_prices: Floats
+) -> Screening:
     """Find the sources that contradict the most plausible quality and price of their model.
 
-    `list_prices` [M] are not positive where unknown.
+    `mixture` is the result of `fit_cost_mixture`. `list_prices` [M] are not positive where unknown.
     """
     grader_counts = quality.sources.count_sources()
     is_known = (grader_counts > 0) & (cost.sources.count_sources() > 0)
@@ -128,7 +130,7 @@ def screen_sources(design: Design, quality: FittedLevels, cost: FittedLevels, li
     errors[is_disjoint] = 0
     max_count = max(_MAX_FAULTY_SHARE * len(errors), min((len(errors) - 1) // 2, MAX_FAULTY_FIRM_COUNT))
     errors *= np.count_nonzero(errors, axis=0) <= max_count
-    firm_errors, cost_errors = _find_cost_errors(cost, cost_priors)
+    firm_errors, cost_errors = _find_cost_errors(cost, mixture, cost_priors)
     is_cost_specialty = np.zeros_like(is_specialty)
     # Dollars beside token sums hold no discount, so topics may explain their difference.
     if (savings := -cost_errors * design.sum_by_source(design.dollars).any(axis=0)).any():
@@ -147,6 +149,8 @@ def _find_disjoint_sources(
     is_disjoint = np.zeros(errors.shape, bool)
     is_specialty = np.zeros((design.region_count, design.model_count), bool)
     for has_error, min_count in ((errors > 0, MAX_FAULTY_FIRM_COUNT + 1), (errors < 0, 1)):
+        if not has_error.any():
+            continue
         # A source within its tolerance is on their side too if it is nearer to their mean than to the level.
         midpoints = np.ma.masked_array(means - errors / 2, ~has_error).mean(axis=0).filled(0)
         is_on_side = has_error | ((means - midpoints) * (errors * has_error).sum(axis=0) > 0)
@@ -165,13 +169,18 @@ def _find_disjoint_sources(
     return is_disjoint, is_specialty
 
 
-def _find_cost_errors(cost: FittedLevels, priors: list[LevelPrior]) -> tuple[Floats, Floats]:
-    """Fit the mixture around each model's most plausible price. Return the two cost errors of Screening."""
-    savings, counts = -cost.sources.mask_means(), cost.sources.count_sources()
-    # A model's only source shows nothing of its firm.
-    savings[:, counts == 1], precisions = np.ma.masked, cost.sources.precisions * (counts > 1)
+def _list_savings(sources: SourceMeans) -> tuple[Any, Floats]:
+    """Return the masked negative log costs and their precisions. A model's only source shows nothing of its firm."""
+    savings, counts = -sources.mask_means(), sources.count_sources()
+    savings[:, counts == 1] = np.ma.masked
+    return savings, sources.precisions * (counts > 1)
+
+
+def fit_cost_mixture(sources: SourceMeans) -> Mixture | None:
+    """Fit the mixture to the costs alone, or return None if no model has two sources."""
+    (savings, precisions), counts = _list_savings(sources), sources.count_sources()
     if not precisions.any():
-        return np.zeros((len(savings), 1)), precisions
+        return None
     # The first prices are high, but the firms that may be faulty cannot make all others pass for discounted.
     ranks = np.maximum(counts // 4, counts >= MIN_SCREENED_FIRM_COUNT)
     levels = -_select_ranked(-savings, ranks)
@@ -182,7 +191,14 @@ def _find_cost_errors(cost: FittedLevels, priors: list[LevelPrior]) -> tuple[Flo
     lowest = np.sort((savings - levels).min(axis=1).compressed())
     levels += lowest[: min(MAX_FAULTY_FIRM_COUNT, (len(lowest) - 1) // 2) + 1].max(initial=0)
     # Further down, a majority's discounts would fit better as the price, with surcharges for all other firms.
-    fit = fit_mixture(savings.filled(0), precisions, levels, 2 * MIN_DISCOUNT)
+    return fit_mixture(savings.filled(0), precisions, levels, 2 * MIN_DISCOUNT)
+
+
+def _find_cost_errors(cost: FittedLevels, fit: Mixture | None, priors: list[LevelPrior]) -> tuple[Floats, Floats]:
+    """Move the mixture `fit` to each model's most plausible price. Return the two cost errors of Screening."""
+    savings, precisions = _list_savings(cost.sources)
+    if fit is None:
+        return np.zeros((len(savings), 1)), precisions
     sources = SourceMeans(savings.filled(0) - fit.other_effects, precisions / (1 + precisions * fit.other_variances))
     has_discount = (precisions > 0) & (fit.noise_probabilities < 0.5) & (sources.means > fit.levels)
     weights = np.where(has_discount.sum(axis=1, keepdims=True) > has_discount, _DISCOUNTED_FIRM_WEIGHT, 1)

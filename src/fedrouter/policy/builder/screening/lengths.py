@@ -3,7 +3,7 @@
 import numpy as np
 
 from fedrouter.numerics.arrays import Array, Floats
-from fedrouter.numerics.grouping import compute_group_means, compute_group_medians
+from fedrouter.numerics.grouping import compute_group_means, compute_group_medians, find_first_rows, rank_keys
 from fedrouter.policy.builder.model.design import MIN_COST, Design
 from fedrouter.policy.builder.screening.discounts import MIN_DISCOUNT
 
@@ -20,10 +20,11 @@ def estimate_firm_lengths(design: Design, answer_costs: Array, has_token_costs: 
     if not len(cells := np.flatnonzero(has_token_costs[design.models] & (answer_costs > MIN_COST))):
         return lengths
     log_costs, cell_counts = np.log(answer_costs[cells]) - design.cost_offsets[cells], design.counts[cells]
-    _, first_cells, labels = np.unique(design.contributions[cells], return_index=True, return_inverse=True)
+    labels = rank_keys(design.contributions[cells])
     values, counts = compute_group_means(log_costs, labels, cell_counts), np.bincount(labels, cell_counts)
-    cells = cells[first_cells]
-    source_keys, sources = np.unique(design.firm_models[cells], return_inverse=True)
+    cells = cells[find_first_rows(labels)]
+    sources = rank_keys(design.firm_models[cells])
+    source_keys = design.firm_models[cells[find_first_rows(sources)]]
     (firms, models), regions = (
         np.divmod(source_keys, design.model_count),
         design.centroid_regions[design.centroids[cells]],
