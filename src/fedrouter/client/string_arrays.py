@@ -22,10 +22,10 @@ def get_string_buffers(text: pa.Array) -> tuple[NDArray[np.int32], NDArray[np.ui
     return offsets, data
 
 
-def join_strings(strings: pa.Array) -> tuple[bytes, Array]:
-    """Return the joined UTF-8 of `strings`, and the size of each."""
+def join_strings(strings: pa.Array) -> tuple[memoryview, Array]:
+    """Return the joined UTF-8 of `strings` without a copy, and the size of each."""
     offsets, data = get_string_buffers(strings)
-    return data[offsets[0] : offsets[-1]].tobytes(), np.diff(offsets).astype(np.int64)
+    return data[offsets[0] : offsets[-1]].data, np.diff(offsets).astype(np.int64)
 
 
 def select_strings(strings: pa.Array, indices: Array) -> pa.Array:

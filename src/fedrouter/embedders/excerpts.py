@@ -15,6 +15,7 @@ from fedrouter.embedders.words import (
     FORM_COLUMN_COUNT,
     FORM_HASH_BIT_COUNT,
     NOTE_COUNT,
+    Content,
     FilteredTexts,
     copy_bytes,
     split_texts,
@@ -72,17 +73,19 @@ def split_name_hashes(excerpt: str) -> tuple[str, str]:
     return excerpt[:end], excerpt[end:]
 
 
-def restore_name_hashes(content: bytes, sizes: Array, notes: Array) -> tuple[list[int], list[int]]:
+def restore_name_hashes(content: Content, sizes: Array, notes: Array) -> tuple[list[int], list[int]]:
     """Give each excerpt among the joined texts the name hashes of its original, in `notes` of their Occurrences.
 
     Return the row and the `hash_form` of each capitalized word that they record.
     """
     rows, form_rows, form_hashes = np.flatnonzero(sizes > _TAIL_SIZE), list[int](), list[int]()
     starts = sizes.cumsum()[rows] - _TAIL_SIZE
-    has_prefix = (np.frombuffer(content, np.uint8)[starts[:, None] + range(len(_NAMES_PREFIX))] == _NAMES_PREFIX).all(1)
-    for row, start in zip(rows[has_prefix].tolist(), starts[has_prefix].tolist(), strict=True):
+    for offset, byte in enumerate(_NAMES_PREFIX):
+        indices = np.flatnonzero(np.frombuffer(content, np.uint8).take(starts + offset) == byte)
+        rows, starts = rows[indices], starts[indices]
+    for row, start in zip(rows.tolist(), starts.tolist(), strict=True):
         end = start + _TAIL_SIZE
-        if match := _NAMES_PATTERN.search(content[end - min(NAMES_SIZE, sizes[row]) : end].decode(errors="replace")):
+        if match := _NAMES_PATTERN.search(str(content[end - min(NAMES_SIZE, sizes[row]) : end], "utf-8", "replace")):
             notes[row, 1:], digits = (int(match[2], 16), int(match[3], 16)), match[1] or ""
             for offset in range(0, len(digits), _FORM_DIGIT_COUNT):
                 form_rows.append(row)

@@ -18,7 +18,7 @@ from fedrouter.embedders.word_hashes import (
     is_ascii,
     pad_text,
 )
-from fedrouter.embedders.words import join_texts, read_code_point
+from fedrouter.embedders.words import Content, join_texts, read_code_point
 from fedrouter.formats.erasure_log import ErasedSet
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.byte_access import HIGH_BITS, LOW_BITS, read_integer, write_integer
@@ -67,7 +67,7 @@ def compute_text_digests(texts: Sequence[str]) -> list[int]:
     return list(compute_joined_digests(content, sizes).tolist())
 
 
-def compute_joined_digests(content: bytes, sizes: Array) -> NDArray[np.uint64]:
+def compute_joined_digests(content: Content, sizes: Array) -> NDArray[np.uint64]:
     """Return `compute_text_digest` of each of the joined UTF-8 texts."""
     digests, characters = np.empty(len(sizes), np.uint64), _get_folded_characters()
     scratch = np.empty((3, _MAX_GROWTH * int(sizes.max(initial=0)) + PADDING_SIZE), np.uint8)
@@ -76,7 +76,7 @@ def compute_joined_digests(content: bytes, sizes: Array) -> NDArray[np.uint64]:
         row, start = load_digest_kernel()(content, sizes, row, start, characters, scratch, digests)
         if row == len(sizes):
             return digests
-        text = content[start : start + sizes[row]].decode(errors="surrogatepass")
+        text = str(content[start : start + sizes[row]], "utf-8", "surrogatepass")
         if not _add_characters(characters, text):
             digests[row], row, start = _compute_digest(text), row + 1, start + int(sizes[row])
 
@@ -85,10 +85,11 @@ def _add_characters(characters: Array, text: str) -> bool:
     """Enter the folded forms of the characters of `text`, and return whether one was missing."""
     has_changed = False
     for character in set(text):
-        if not (character.isascii() or characters[ord(character)]):
+        if not (character.isascii() or characters[ord(character), 1]):
             size = len(folded := _fold_character(character))
-            if size <= min(_MAX_GROWTH * len(character.encode(errors="surrogatepass")), 7):
-                characters[ord(character)], has_changed = int.from_bytes(folded, "little") + (size + 1 << 56), True
+            if size <= _MAX_GROWTH * len(character.encode(errors="surrogatepass")):
+                characters[ord(character)] = np.frombuffer(folded.ljust(15) + bytes([size + 1]), "<u8")
+                has_changed = True
     return has_changed
 
 
@@ -99,11 +100,11 @@ def _compute_digest(text: str) -> int:
 
 @functools.cache
 def _get_folded_characters() -> Array:
-    """Return, by code point, the folded bytes of a character and in the top byte 1 more than their count.
+    """Return, by code point, the folded bytes of a character and in the last of 16 bytes 1 more than their count.
 
     The entry is 0 until the character occurs, and also if its folded form is too long.
     """
-    return np.zeros(0x110000, np.uint64)
+    return np.zeros((0x110000, 2), np.uint64)
 
 
 def apply_digest_key(digests: Array, key: int) -> NDArray[np.uint64]:
@@ -138,11 +139,13 @@ def _fold_characters(source: Array, size: int, characters: Array, output: Array)
         # The count of the bytes before the first one outside ASCII.
         count = np.int64(((other_bits ^ other_bits - uint64(1)) >> uint64(8) & LOW_BITS) * LOW_BITS >> uint64(56))
         code_point, index = read_code_point(source, index + int(count), size)
-        entry = characters[uint64(min(code_point, len(characters) - 1))]
-        if not entry:
+        row = uint64(min(code_point, len(characters) - 1))
+        low, high = characters[row, 0], characters[row, 1]
+        if not high:
             return 0
-        write_integer(output, position + count, entry)
-        position += int(count + np.int64(entry >> uint64(56))) - 1
+        write_integer(output, position + count, low)
+        write_integer(output, position + count + 8, high)
+        position += int(count + np.int64(high >> uint64(56))) - 1
     return position - (index - size)
 
 
@@ -173,7 +176,7 @@ def _join_words(text: Array, size: int, output: Array) -> int:
     return position - (position > 0 and output[position - 1] == _SPACE)
 
 
-@define_kernel(bytes, (np.int64, 1), int, int, (np.uint64, 1), (np.uint8, 2), (np.uint64, 1), nogil=True)
+@define_kernel(bytes, (np.int64, 1), int, int, (np.uint64, 2), (np.uint8, 2), (np.uint64, 1), nogil=True)
 def load_digest_kernel(
     content: bytes, sizes: Array, first_row: int, start: int, characters: Array, scratch: Array, digests: Array
 ) -> tuple[int, int]:

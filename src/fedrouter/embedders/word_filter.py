@@ -112,8 +112,13 @@ class WordFilter:
         return f" {' '.join(words)} "
 
     @cached_property
+    def sorted_words(self) -> list[str]:
+        """The allowed words, shortest first."""
+        return sorted(self.allowed_words, key=len)
+
+    @cached_property
     def table(self) -> WordTable:
-        return WordTable(sorted(self.allowed_words, key=len))
+        return WordTable(self.sorted_words)
 
 
 def read_allowlist(path: Path) -> WordFilter:
@@ -140,6 +145,10 @@ def compute_form_hash(word: str) -> int:
 
 def split_words(text: str) -> list[str]:
     return WORD_PATTERN.findall(text)
+
+
+def fold_words(words: Sequence[str]) -> list[str]:
+    return fold_word("\n".join(words)).split("\n") if words else []
 
 
 def fold_word(word: str) -> str:

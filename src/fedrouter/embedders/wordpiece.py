@@ -276,9 +276,10 @@ def load_token_kernel(
         if end - start >= scratch.shape[1]:
             return index
         span_count = _split_spans(content, start, end, case_bit, text_rows, span_starts)
-        for span in range(span_count):  # In this loop without a branch, the cache misses overlap.
-            span_hash = hash_short_word(masked, span_starts[span], span_starts[uint64(span + 1)])
-            slot, key = span_hash >> uint64(64 - _SPAN_SLOT_BITS), span_hash << uint64(_ID_BITS)
+        for span in range(span_count):
+            span_ids[span] = hash_short_word(masked, span_starts[span], span_starts[uint64(span + 1)])
+        for span in range(span_count):  # In this short loop without a branch, the cache misses overlap.
+            slot, key = span_ids[span] >> uint64(64 - _SPAN_SLOT_BITS), span_ids[span] << uint64(_ID_BITS)
             span_ids[span] = min(spans[slot] ^ key, spans[slot ^ uint64(1)] ^ key)
         for span in range(span_count):
             if span_ids[span] < uint64(1 << _ID_BITS):

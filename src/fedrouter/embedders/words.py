@@ -52,6 +52,8 @@ MAX_NAME_HASH, NAME_BIT_COUNT = 255, 60
 # The columns of `FilteredTexts.notes` for capitalized words.
 FIRST_FORM_COLUMN, FORM_COLUMN_COUNT, FORM_HASH_BIT_COUNT = 3, 8, 24
 NOTE_COUNT = FIRST_FORM_COLUMN + FORM_COLUMN_COUNT
+# A kernel accepts either for a parameter of the type `bytes`.
+Content = bytes | memoryview
 
 
 class Occurrences(NamedTuple):
@@ -94,14 +96,14 @@ class WordTable:
         self._slots = np.zeros((1 << (2 * len(words) + 1).bit_length()) + 1, np.uint64)
         self.find_words(*join_texts([" ".join(words).encode()]), len(words), is_inserting=True)
 
-    def filter_texts(self, content: bytes, sizes: Array) -> FilteredTexts:
+    def filter_texts(self, content: Content, sizes: Array) -> FilteredTexts:
         """Remove the words outside the table."""
         output, sizes = np.empty(len(content) + PADDING_SIZE, np.uint8), sizes.copy()
         notes = np.zeros((len(sizes), NOTE_COUNT), np.int64)
         size = load_filter_kernel()(content, sizes, self._slots, *_allocate_scratch(sizes), output, notes)
         return FilteredTexts(output[:size].tobytes(), sizes, notes)
 
-    def find_words(self, content: bytes, sizes: Array, allowed_count: int, is_inserting: bool = False) -> Occurrences:
+    def find_words(self, content: Content, sizes: Array, allowed_count: int, is_inserting: bool = False) -> Occurrences:
         """The `notes` are those of a table with only the first `allowed_count` words."""
         capacity = len(content) // 2 + len(sizes) + PADDING_SIZE
         starts, notes = np.zeros(len(sizes) + 1, np.int64), np.empty((len(sizes), 3), np.int64)
@@ -111,10 +113,11 @@ class WordTable:
         return Occurrences(starts, indices[: starts[-1]].view(np.int32), offsets[: starts[-1]], notes)
 
 
-def _allocate_scratch(sizes: Array) -> tuple[Array, Array]:
-    """Return the kernels' `text_rows` and `word_rows`."""
+def _allocate_scratch(sizes: Array) -> tuple[Array, Array, Array]:
+    """Return the kernels' `text_rows`, `word_rows` and `hashes`."""
     size = int(sizes[sizes.argmax()]) if len(sizes) else 0
-    return np.empty((2, size + PADDING_SIZE), np.uint8), np.empty((3, size // 2 + PADDING_SIZE), np.uint32)
+    count = size // 2 + PADDING_SIZE
+    return np.empty((2, size + PADDING_SIZE), np.uint8), np.empty((3, count), np.uint32), np.empty(count, np.uint64)
 
 
 def join_texts(texts: Sequence[bytes]) -> tuple[bytes, Array]:
@@ -198,15 +201,15 @@ def _find_slot(slots: Array, masked: Array, starts: Array, word: int) -> tuple[A
 
 @compile_inline
 def _look_up_words(
-    masked: Array, starts: Array, word_count: int, slots: Array, allowed_count: int, indices: Array, candidates: Array
-) -> int:
-    """Fill `indices` for the short allowed words that are in their first two slots. List and count the others.
-
-    In this loop without a branch, the cache misses overlap.
-    """
-    candidate_count = uint64(0)
+    masked: Array, starts: Array, word_count: int, slots: Array, allowed_count: int, hashes: Array, indices: Array,
+    candidates: Array,
+) -> int:  # fmt: skip
+    """Fill `indices` for the short allowed words that are in their first two slots. List and count the others."""
     for word in range(word_count):
-        slot, key = _split_hash(slots, hash_short_word(masked, starts[word], starts[uint64(word + 1)]))
+        hashes[word] = hash_short_word(masked, starts[word], starts[uint64(word + 1)])
+    candidate_count = uint64(0)
+    for word in range(word_count):  # In this short loop without a branch, the cache misses overlap.
+        slot, key = _split_hash(slots, hashes[word])
         index = min(slots[slot] ^ key, slots[slot + uint64(1)] ^ key)
         indices[word], candidates[candidate_count] = np.uint32(index), word
         candidate_count += uint64(index >= uint64(allowed_count))
@@ -294,7 +297,7 @@ def remove_words(
     return copy_vectors(output, position, content, pending, end)
 
 
-_SCRATCH_TYPES = (np.uint8, 2), (np.uint32, 2)
+_SCRATCH_TYPES = (np.uint8, 2), (np.uint32, 2), (np.uint64, 1)
 
 
 @define_kernel(
@@ -303,7 +306,7 @@ _SCRATCH_TYPES = (np.uint8, 2), (np.uint32, 2)
 )  # fmt: skip
 def load_slot_kernel(
     content: bytes, sizes: Array, slots: Array, allowed_count: int, is_inserting: int, text_rows: Array,
-    word_rows: Array, text_starts: Array, word_indices: Array, offsets: Array, notes: Array,
+    word_rows: Array, hashes: Array, text_starts: Array, word_indices: Array, offsets: Array, notes: Array,
 ) -> None:  # fmt: skip
     """Fill the arrays of Occurrences."""
     masked, candidates, end = text_rows[0], word_rows[0], 0
@@ -313,7 +316,8 @@ def load_slot_kernel(
         notes[row, 0] = notes[row, 1] = notes[row, 2] = 0
         known_count = _split_words(content, text_start, end, masked, text_rows[1], starts)
         text_starts[row + 1] = text_starts[row] + known_count
-        for candidate in range(_look_up_words(masked, starts, known_count, slots, allowed_count, indices, candidates)):
+        candidate_count = _look_up_words(masked, starts, known_count, slots, allowed_count, hashes, indices, candidates)
+        for candidate in range(candidate_count):
             word = candidates[candidate]
             (slot, key), start = _find_slot(slots, masked, starts, word), text_start + int(starts[word])
             if is_inserting:
@@ -328,15 +332,18 @@ def load_slot_kernel(
 
 @define_kernel(bytes, (np.int64, 1), (np.uint64, 1), *_SCRATCH_TYPES, (np.uint8, 1), (np.int64, 2), nogil=True)
 def load_filter_kernel(
-    content: bytes, sizes: Array, slots: Array, text_rows: Array, word_rows: Array, output: Array, notes: Array
-) -> int:
+    content: bytes, sizes: Array, slots: Array, text_rows: Array, word_rows: Array, hashes: Array, output: Array,
+    notes: Array,
+) -> int:  # fmt: skip
     """Write the filtered texts to `output` and their sizes to `sizes`, and return the total size."""
     masked, starts, candidates, removed_offsets = text_rows[0], word_rows[0], word_rows[1], word_rows[2]
     end = position = 0
     for row in range(len(sizes)):
         text_start, end, first_position, removed_count = end, end + sizes[row], position, 0
         word_count = _split_words(content, text_start, end, masked, text_rows[1], starts)
-        candidate_count = _look_up_words(masked, starts, word_count, slots, len(slots), removed_offsets, candidates)
+        candidate_count = _look_up_words(
+            masked, starts, word_count, slots, len(slots), hashes, removed_offsets, candidates
+        )
         for candidate in range(candidate_count):
             word = candidates[candidate]
             if slots[_find_slot(slots, masked, starts, word)[0]]:

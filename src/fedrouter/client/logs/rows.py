@@ -35,6 +35,7 @@ from fedrouter.client.logs.texts import (
     read_texts,
 )
 from fedrouter.client.logs.vectors import find_dimension, parse_embeddings
+from fedrouter.client.string_arrays import select_strings
 from fedrouter.client.vocabulary.name_punctuation import remove_name_punctuation
 from fedrouter.client.vocabulary.word_list import WordList
 from fedrouter.embedders import Embedder
@@ -113,11 +114,13 @@ class ConvertedBatch:
         hashes[self.texts.rows] = self.texts.hashes
         batch = self.add_fields(text_hashes=hashes)
         is_selected = sample.find_candidates(batch.rows) & (self.problems == Problem.NONE)
-        rows = batch.select_rows_with_label_sets(is_selected)
-        if embedder and embedder.is_inline and self.texts:
-            texts = self.texts.strings.filter(is_selected[self.texts.rows]).to_pylist()
-            rows.embeddings[hashes[is_selected] != 0] = embed_distinct_texts(embedder, texts)
-        sample.add_batch(rows)
+        if embedder and embedder.is_inline and (has_text := is_selected & (hashes != 0)).any():
+            rows = batch.add_fields(embeddings=self.rows.embeddings[:, :0]).select_rows_with_label_sets(has_text)
+            texts = select_strings(self.texts.strings, np.flatnonzero(has_text[self.texts.rows]))
+            sample.add_texts(rows, texts, partial(embed_distinct_texts, embedder))
+            if not (is_selected := is_selected & ~has_text).any():
+                return
+        sample.add_batch(batch.select_rows_with_label_sets(is_selected))
 
     def select_rows_with_label_sets(self, is_selected: NDArray[np.bool_]) -> LogBatch:
         """Return copies of the selected rows. Its first label alone would hide a row from an erasure by another."""
@@ -166,7 +169,8 @@ class ConvertedBatch:
         return Labels((np.cumsum(is_usable) - 1)[possible.rows[indices]], possible.hashes[indices])
 
     def _select_rows(self, selection: NDArray[np.bool_] | NDArray[np.intp]) -> LogBatch:
-        return LogBatch(**{name: array[selection] for name, array in vars(self.rows).items() if array is not None})
+        rows = np.flatnonzero(selection) if selection.dtype == np.bool_ else selection
+        return LogBatch(**{name: array[rows] for name, array in vars(self.rows).items() if array is not None})
 
 
 def create_field_request(config: LogConfig, has_embedder: bool = False) -> FieldRequest:

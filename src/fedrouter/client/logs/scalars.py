@@ -222,7 +222,7 @@ def hash_identifiers(cells: pa.Array) -> NDArray[np.uint64]:
 def hash_query_ids(cells: pa.Array) -> NDArray[np.uint64]:
     """Return `hash_identifier("query_id", cell)` of each cell, or 0 for a missing value."""
     text = convert_identifiers(cells)
-    content = join_strings(text)[0]
+    content = bytes(join_strings(text)[0])
     if b"." in content or HASH_PREFIX.encode() in content:
         return np.array([hash_identifier("query_id", value) if value else 0 for value in text.to_pylist()], np.uint64)
     return hash_texts(text)
@@ -237,7 +237,7 @@ def convert_identifiers(cells: pa.Array) -> pa.Array:
     if pa.types.is_integer(cells.type):
         return cells.cast(pa.string())
     text = convert_to_text(cells)
-    content = join_strings(text)[0]
+    content = bytes(join_strings(text)[0])
     is_affected = b"." in content or b"," in content
     is_affected = is_affected and pc.any(pc.or_(pc.ends_with(text, ".0"), pc.ends_with(text, ",0"))).as_py()
     return pc.replace_substring_regex(text, r"^(\d+)[.,]0$", r"\1") if is_affected else text

@@ -1,5 +1,6 @@
 """The firm's word list, and its application to the texts of an upload. Routing does not use it."""
 
+import itertools
 from collections.abc import Mapping
 from enum import Enum
 from functools import lru_cache
@@ -13,9 +14,9 @@ import xxhash
 
 from fedrouter.client.string_arrays import convert_strings, join_strings, select_strings
 from fedrouter.embedders.excerpts import restore_name_hashes
-from fedrouter.embedders.word_filter import DEFAULT_ALLOWLIST_PATH, WordFilter, fold_word, split_words
+from fedrouter.embedders.word_filter import DEFAULT_ALLOWLIST_PATH, WordFilter, fold_words, split_words
 from fedrouter.embedders.word_hashes import PADDING_SIZE
-from fedrouter.embedders.words import FIRST_FORM_COLUMN, FilteredTexts, Occurrences, WordTable, remove_words
+from fedrouter.embedders.words import FIRST_FORM_COLUMN, Content, FilteredTexts, Occurrences, WordTable, remove_words
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.caching import cached_property
 from fedrouter.numerics.compilation import define_kernel
@@ -52,7 +53,7 @@ class LabeledTexts(NamedTuple):
         """`rows` must ascend."""
         return LabeledTexts(select_strings(self.texts, rows), self.client_hashes[rows], self.matter_hashes[rows])
 
-    def encode_texts(self, word_filter: WordFilter) -> tuple[bytes, Array]:
+    def encode_texts(self, word_filter: WordFilter) -> tuple[Content, Array]:
         """Return `word_filter.encode_texts`, which changes only a text in a script without spaces."""
         if not word_filter.unspaced_words:
             return join_strings(self.texts)
@@ -63,11 +64,12 @@ class LabeledTexts(NamedTuple):
 
     def find_buckets(self, name_hashes: Array | None = None) -> Array:
         """Return a row each for the client and the matter, and with `name_hashes` for the matter or else a name."""
-        clients = np.where(self.client_hashes, self.client_hashes, self.matter_hashes)
-        matters = np.where(self.matter_hashes, self.matter_hashes, clients)
-        names = [] if name_hashes is None else [np.where(matters, matters, name_hashes.astype(np.uint64))]
+        # `np.where` branches for each value, and labels are missing at random.
+        clients = self.client_hashes | self.matter_hashes * (self.client_hashes == 0)
+        matters = self.matter_hashes | clients * (self.matter_hashes == 0)
+        names = [] if name_hashes is None else [matters | name_hashes.astype(np.uint64) * (matters == 0)]
         labels = np.stack([clients, matters, *names])
-        return np.where(labels != 0, labels & BUCKET_COUNT - 1, BUCKET_COUNT).astype(np.intp)
+        return np.asarray((labels & BUCKET_COUNT - 1).view(np.int64) + BUCKET_COUNT * (labels == 0))
 
 
 class Lexicon:
@@ -77,32 +79,35 @@ class Lexicon:
     """
 
     def __init__(self, word_filter: WordFilter) -> None:
-        forms, allowed_words = sorted(word_filter.allowed_words, key=len), word_filter.allowed_words
-        words = list(word_filter.forms_by_word)
-        words += [word.capitalize() for word in words if word != word.capitalize() in allowed_words]
-        self.indices = {word: index for index, word in enumerate(words)}
-        name_forms = {form.capitalize(): form for form in forms if form.capitalize() not in allowed_words}
+        # Each step over all words is one `map`, which takes a fifth of the time of a comprehension.
+        forms, allowed_words = word_filter.sorted_words, word_filter.allowed_words
+        words = sorted(set(folded_forms := fold_words(forms)))
+        is_allowed = map(allowed_words.__contains__, map(str.capitalize, words))
+        words += [word.capitalize() for word in itertools.compress(words, is_allowed) if word != word.capitalize()]
+        self.indices = dict(zip(words, itertools.count()))
+        form_words = np.fromiter(map(self.indices.get, forms, map(self.indices.get, folded_forms)), np.int32)
+        name_forms = dict(zip(map(str.capitalize, forms), itertools.count()))
+        for form in allowed_words.intersection(name_forms):
+            del name_forms[form]
         self._table, self.allowed_count = WordTable([*forms, *name_forms]), len(forms)
         self._word_filter, self._name_forms = word_filter, list(name_forms)
-        self.form_words = np.array(
-            [self.indices.get(form, self.indices[fold_word(form)]) for form in (*forms, *name_forms.values())], np.int32
-        )
+        self.form_words = np.concatenate([form_words, form_words[np.fromiter(name_forms.values(), np.intp)]])
         # By 1 more than a form's index: 1 more than that of its word if it is allowed, or else 0.
         self.allowed_words = np.zeros(len(self.form_words) + 1, np.uint32)
         self.allowed_words[1 : len(forms) + 1] = self.form_words[: len(forms)] + 1
-        self.folded_words = np.array([self.indices.get(fold_word(word), index) for index, word in enumerate(words)])
+        self.folded_words = np.fromiter(map(self.indices.get, folded := fold_words(words), itertools.count()), np.int64)
         self.is_capitalized = self.folded_words != np.arange(len(words))
         # Function words, requests and legal terms. Another language's list may capitalize every noun, and so a name.
         self.is_term = np.isin(self.folded_words, self.folded_words[self.is_capitalized])
-        self.is_term &= np.fromiter(map(_read_terms().__contains__, map(fold_word, words)), np.bool_)
-        self.word_hashes = np.fromiter((xxhash.xxh32_intdigest(word.encode()) for word in words), "<u4")
+        self.is_term &= np.fromiter(map(_read_terms().__contains__, folded), np.bool_)
+        self.word_hashes = np.fromiter(map(xxhash.xxh32_intdigest, map(str.encode, words)), "<u4")
         self.is_general = self.is_term | np.fromiter(map(_read_glossary().__contains__, words), np.bool_)
 
-    def find_forms(self, content: bytes, sizes: Array) -> Occurrences:
+    def find_forms(self, content: Content, sizes: Array) -> Occurrences:
         """A word index from `allowed_count` on is that of a capitalized form which the allowlist removes."""
         return self._table.find_words(content, sizes, self.allowed_count)
 
-    def find_original_forms(self, content: bytes, sizes: Array) -> Occurrences:
+    def find_original_forms(self, content: Content, sizes: Array) -> Occurrences:
         """Return `find_forms`, with the names and the capitalized words that each excerpt records of its text.
 
         Such a word has the offset of its excerpt's last byte, where no sentence opens.
@@ -129,7 +134,7 @@ create_lexicon = lru_cache(2)(Lexicon)
 
 def _read_terms() -> set[str]:
     """Return the words that the default allowlist lets pass in every case."""
-    return {fold_word(word) for word in DEFAULT_ALLOWLIST_PATH.read_text("utf-8").split() if not word.islower()}
+    return set(fold_words(list(itertools.filterfalse(str.islower, DEFAULT_ALLOWLIST_PATH.read_text("utf-8").split()))))
 
 
 def _read_glossary() -> set[str]:
