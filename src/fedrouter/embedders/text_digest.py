@@ -21,7 +21,7 @@ from fedrouter.embedders.word_hashes import (
 from fedrouter.embedders.words import Content, join_texts, read_code_point
 from fedrouter.formats.erasure_log import ErasedSet
 from fedrouter.numerics.arrays import Array
-from fedrouter.numerics.byte_access import HIGH_BITS, LOW_BITS, read_integer, write_integer
+from fedrouter.numerics.byte_access import HIGH_BITS, LOW_BITS, count_bytes_before, read_integer, write_integer
 from fedrouter.numerics.compilation import compile_inline, define_kernel, is_compiling
 from fedrouter.numerics.hashing import extend_keys
 from fedrouter.numerics.xxh3 import hash_range
@@ -136,16 +136,15 @@ def _fold_characters(source: Array, size: int, characters: Array, output: Array)
         if not other_bits:
             index, position = index + 8, position + 8
             continue
-        # The count of the bytes before the first one outside ASCII.
-        count = np.int64(((other_bits ^ other_bits - uint64(1)) >> uint64(8) & LOW_BITS) * LOW_BITS >> uint64(56))
-        code_point, index = read_code_point(source, index + int(count), size)
+        count = count_bytes_before(other_bits)
+        code_point, index = read_code_point(source, index + count, size)
         row = uint64(min(code_point, len(characters) - 1))
         low, high = characters[row, 0], characters[row, 1]
         if not high:
             return 0
         write_integer(output, position + count, low)
         write_integer(output, position + count + 8, high)
-        position += int(count + np.int64(high >> uint64(56))) - 1
+        position += count + int(np.int64(high >> uint64(56))) - 1
     return position - (index - size)
 
 

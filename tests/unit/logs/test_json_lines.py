@@ -27,6 +27,22 @@ def test_cells_hold_the_values_of_the_file(tmp_path_factory, rows):
         assert cells.to_pylist() == [row[name] if isinstance(row[name], str) else json.dumps(row[name]) for row in rows]
 
 
+def test_members_are_found_in_any_spelling_of_an_object(tmp_path):
+    lines = [
+        "{}",
+        ' { "x" :\t1.50 , "y" : true }\t',
+        '{"x":"first","\\u0078":"last","y":null}',
+        '{"z":{"x":1,"y":[{"x":"}"}]},"":0,"y":""}',
+        '{"X":"a\\\\","y":"\\ud800"}',
+    ]
+    (path := tmp_path / "log.jsonl").write_text("\n".join(lines))
+    (read_batch,) = json_reader.read_json(FileSegment(path), FieldRequest({"x": ["x"], "y": ["y"]}, []), "utf-8")
+    assert {name: cells.to_pylist() for name, cells in read_batch().cells.items()} == {
+        "x": [None, "1.50", "last", None, "a\\"],
+        "y": [None, "true", None, "", "?"],
+    }
+
+
 @pytest.mark.parametrize("block_size", [1, 7, 97, 1 << 20])
 @pytest.mark.parametrize("line_break", ["\n", "\r\n", "\r"])
 @pytest.mark.parametrize("encoding", ["utf-8", "utf-16"])

@@ -4,21 +4,25 @@ import io
 from pathlib import Path
 
 import numpy as np
-from numpy.typing import NDArray
 
 from fedrouter.errors import InvalidLogError
-from fedrouter.numerics.compilation import njit
+from fedrouter.numerics.byte_access import find_either_byte
+from fedrouter.numerics.compilation import define_kernel
 
-_BLOCK_LENGTH = 1 << 20
+_BLOCK_LENGTH = 1 << 16
 _ROW_START, _CELL_START, _UNQUOTED, _QUOTED, _AFTER_QUOTE, _STRAY_QUOTE = range(6)
 _QUOTE, _LINE_FEED = b'"\n'
 
 
-@njit(cache=True, nogil=True)
-def _scan_bytes(content: NDArray[np.uint8], delimiter: int, state: int, is_multiline: bool) -> tuple[int, bool, int]:
+@define_kernel(bytes, int, int, bool, nogil=True)
+def _load_scanning_kernel(content: bytes, delimiter: int, state: int, is_multiline: bool) -> tuple[int, bool, int]:
     """Return the next `state` and `is_multiline`, which describes the current cell, and the number of rows ended."""
-    row_count = 0
-    for byte in content:
+    row_count = index = 0
+    while True:
+        index = find_either_byte(content, index, _QUOTE, _LINE_FEED) if state == _QUOTED else index
+        if index >= len(content):
+            return state, is_multiline, row_count
+        byte, index = content[np.uint64(index)], index + 1
         if state == _QUOTED:
             is_multiline |= byte == _LINE_FEED
             state = _AFTER_QUOTE if byte == _QUOTE else _QUOTED
@@ -32,7 +36,6 @@ def _scan_bytes(content: NDArray[np.uint8], delimiter: int, state: int, is_multi
             return _STRAY_QUOTE, True, row_count
         else:
             state = _UNQUOTED
-    return state, is_multiline, row_count
 
 
 class QuoteScanner:
@@ -57,8 +60,8 @@ class QuoteScanner:
         while (
             self._row_number <= last_number and self._state != _STRAY_QUOTE and (text := self._file.read(_BLOCK_LENGTH))
         ):
-            self._state, self._is_multiline, row_count = _scan_bytes(
-                np.frombuffer(text.encode(), np.uint8), self._delimiter, self._state, self._is_multiline
+            self._state, self._is_multiline, row_count = _load_scanning_kernel()(
+                text.encode(), self._delimiter, self._state, self._is_multiline
             )
             self._row_number += row_count
             tail = text[text.rfind('"') + 1 :] if '"' in text else self._text_after_quote + text
