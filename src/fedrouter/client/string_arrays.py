@@ -8,8 +8,7 @@ import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from fedrouter.numerics.arrays import Array
-from fedrouter.numerics.compilation import define_kernel
-from fedrouter.numerics.xxh3 import hash_range
+from fedrouter.numerics.xxh3 import hash_ranges
 
 
 def get_string_buffers(text: pa.Array) -> tuple[NDArray[np.int32], NDArray[np.uint8]]:
@@ -58,16 +57,11 @@ def trim_strings(strings: pa.Array) -> pa.Array:
 
 def hash_texts(strings: pa.Array) -> NDArray[np.uint64]:
     """Return the nonzero XXH3 of each string, or 0 for null."""
-    _load_hashing_kernel()(*get_string_buffers(strings), hashes := np.empty(len(strings), np.uint64))
+    offsets, data = get_string_buffers(strings)
+    hashes = hash_ranges(data, offsets)
     if strings.null_count:
         hashes *= strings.is_valid().to_numpy(zero_copy_only=False)
     return hashes
-
-
-@define_kernel((np.int32, 1), (np.uint8, 1), (np.uint64, 1), nogil=True)
-def _load_hashing_kernel(offsets: Array, data: Array, hashes: Array) -> None:
-    for row in range(len(hashes)):
-        hashes[row] = max(hash_range(data, offsets[row], offsets[row + 1] - offsets[row]), np.uint64(1))
 
 
 def convert_strings(strings: pa.Array, is_selected: pa.Array, convert: Callable[[list[str]], list[str]]) -> pa.Array:

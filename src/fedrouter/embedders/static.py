@@ -23,13 +23,14 @@ from fedrouter.embedders.question import (
     load_question_kernel,
     search_samples,
 )
-from fedrouter.embedders.text_digest import load_digest_kernel
+from fedrouter.embedders.text_digest import load_folding_kernel
 from fedrouter.embedders.word_filter import WordFilter
 from fedrouter.embedders.wordpiece import UNKNOWN_ID_COUNT, StaticTokenizer, load_token_kernel
 from fedrouter.embedders.words import FilteredTexts, load_filter_kernel, load_slot_kernel
 from fedrouter.formats.embedder import EmbedderSpec
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.compilation import allocate_arrays, compile_inline, define_kernel, is_compiling
+from fedrouter.numerics.xxh3 import load_hashing_kernel
 
 # The norm of the median token's int8 vector.
 _TOKEN_NORM = 300
@@ -206,7 +207,8 @@ def _load_pooling_kernel(
 
 
 KERNEL_LOADERS = (
-    load_digest_kernel,
+    load_folding_kernel,
+    load_hashing_kernel,
     load_slot_kernel,
     load_filter_kernel,
     load_question_kernel,

@@ -24,13 +24,13 @@ from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.byte_access import HIGH_BITS, LOW_BITS, count_bytes_before, read_integer, write_integer
 from fedrouter.numerics.compilation import compile_inline, define_kernel, is_compiling
 from fedrouter.numerics.hashing import extend_keys
-from fedrouter.numerics.xxh3 import hash_range
+from fedrouter.numerics.xxh3 import hash_ranges
 
 _ERROR_HANDLER_NAME = "fedrouter.text_digest"
 _FOLDED_BYTES = bytes(byte if byte > 127 or chr(byte).isalnum() else ord(" ") for byte in range(256)).lower()
 _SPACE = ord(" ")
 # Below this many characters, calling the kernel costs more than it saves.
-_MIN_KERNEL_LENGTH = 500
+_MIN_KERNEL_LENGTH = 1000
 # The kernel folds a character only into at most this many times its size.
 _MAX_GROWTH = 3
 
@@ -69,16 +69,22 @@ def compute_text_digests(texts: Sequence[str]) -> list[int]:
 
 def compute_joined_digests(content: Content, sizes: Array) -> NDArray[np.uint64]:
     """Return `compute_text_digest` of each of the joined UTF-8 texts."""
-    digests, characters = np.empty(len(sizes), np.uint64), _get_folded_characters()
-    scratch = np.empty((3, _MAX_GROWTH * int(sizes.max(initial=0)) + PADDING_SIZE), np.uint8)
+    characters, other_digests = _get_folded_characters(), dict[int, int]()
+    scratch = np.empty((2, _MAX_GROWTH * int(sizes.max(initial=0)) + PADDING_SIZE), np.uint8)
+    output, offsets = np.empty(_MAX_GROWTH * len(content) + PADDING_SIZE, np.uint8), np.zeros(len(sizes) + 1, np.int64)
     row = start = 0
     while True:
-        row, start = load_digest_kernel()(content, sizes, row, start, characters, scratch, digests)
+        row, start = load_folding_kernel()(content, sizes, row, start, characters, scratch, output, offsets)
         if row == len(sizes):
-            return digests
+            break
         text = str(content[start : start + sizes[row]], "utf-8", "surrogatepass")
         if not _add_characters(characters, text):
-            digests[row], row, start = _compute_digest(text), row + 1, start + int(sizes[row])
+            other_digests[row], offsets[row + 1] = _compute_digest(text), offsets[row]
+            row, start = row + 1, start + int(sizes[row])
+    digests = hash_ranges(output, offsets)
+    for row, digest in other_digests.items():
+        digests[row] = digest
+    return digests
 
 
 def _add_characters(characters: Array, text: str) -> bool:
@@ -175,19 +181,23 @@ def _join_words(text: Array, size: int, output: Array) -> int:
     return position - (position > 0 and output[position - 1] == _SPACE)
 
 
-@define_kernel(bytes, (np.int64, 1), int, int, (np.uint64, 2), (np.uint8, 2), (np.uint64, 1), nogil=True)
-def load_digest_kernel(
-    content: bytes, sizes: Array, first_row: int, start: int, characters: Array, scratch: Array, digests: Array
-) -> tuple[int, int]:
-    """Return the row and the offset of the first text that has no word or a character outside `characters`, or n."""
+@define_kernel(bytes, (np.int64, 1), int, int, (np.uint64, 2), (np.uint8, 2), (np.uint8, 1), (np.int64, 1), nogil=True)
+def load_folding_kernel(
+    content: bytes, sizes: Array, first_row: int, start: int, characters: Array, scratch: Array, output: Array,
+    offsets: Array,
+) -> tuple[int, int]:  # fmt: skip
+    """Write what the digest hashes of each text to `output`, from its entry of `offsets` to the next.
+
+    Return the row and the start of the first text that has no word or a character outside `characters`, or else n.
+    """
     for row in range(first_row, len(sizes)):
         size, text = sizes[row], scratch[0]
         copy_padded_text(text, content, start, start + size)
         if not is_ascii(text, size):
             size, text = _fold_characters(scratch[0], size, characters, scratch[1]), scratch[1]
             pad_text(text, size)
-        size = _join_words(text, size, scratch[2])
+        size = _join_words(text, size, output[offsets[row] :])
         if not size:
             return row, start
-        digests[row], start = max(hash_range(scratch[2], 0, size), uint64(1)), start + sizes[row]
+        offsets[row + 1], start = offsets[row] + size, start + sizes[row]
     return len(sizes), start

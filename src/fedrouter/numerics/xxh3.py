@@ -1,13 +1,14 @@
-"""The 64-bit XXH3 hash without a seed, for kernels. A call of the `xxhash` library costs more than hashing a text."""
+"""The 64-bit XXH3 hash of many texts at once. A call of the `xxhash` library costs more than hashing a text."""
 
 from typing import Any
 
 import numpy as np
 from numpy import uint64
+from numpy.typing import NDArray
 
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.byte_access import read_integer
-from fedrouter.numerics.compilation import compile_inline
+from fedrouter.numerics.compilation import compile_inline, define_kernel
 
 # The algorithm's constants.
 _SECRET = np.frombuffer(
@@ -110,7 +111,7 @@ def _sum_lane(data: Array, start: int, size: int, lane: int) -> Any:
 
 
 @compile_inline
-def hash_range(data: Array, start: int, size: int) -> Any:
+def _hash_range(data: Array, start: int, size: int) -> Any:
     """Return `xxhash.xxh3_64_intdigest(data[start : start + size])` as a uint64."""
     if size <= 16:
         return _hash_short_range(data, start, size) if size else uint64(0x2D06800538D394C2)
@@ -131,3 +132,15 @@ def hash_range(data: Array, start: int, size: int) -> Any:
                 _sum_lane(data, start, size, lane), _sum_lane(data, start, size, lane + 1), 11 + 8 * lane
             )
     return _mix_bits(total)
+
+
+def hash_ranges(data: Array, offsets: Array) -> NDArray[np.uint64]:
+    """Return the hash of the uint8 `data` between each of `offsets` and the next, with 1 in place of 0."""
+    load_hashing_kernel()(data, offsets.astype(np.int64, copy=False), hashes := np.empty(len(offsets) - 1, np.uint64))
+    return hashes
+
+
+@define_kernel((np.uint8, 1), (np.int64, 1), (np.uint64, 1), nogil=True)
+def load_hashing_kernel(data: Array, offsets: Array, hashes: Array) -> None:
+    for row in range(len(hashes)):
+        hashes[row] = max(_hash_range(data, offsets[row], offsets[row + 1] - offsets[row]), uint64(1))
