@@ -73,7 +73,16 @@ class StoreDriver:
         return uploads.parse_upload(get_caller(name), round_id, content, self.public_key)
 
     def upload(self, name, round_id, **settings):
-        (outcome,) = uploads.commit_uploads(self.store, [self.create_upload(name, round_id, **settings)])
+        return self._run_batch(uploads.commit_uploads, self.create_upload(name, round_id, **settings))
+
+    def read_status(self, caller):
+        return self._run_batch(uploads.read_statuses, caller)
+
+    def advance_ledger(self, caller, request):
+        return self._run_batch(uploads.advance_ledgers, (caller, request))
+
+    def _run_batch(self, run_batch, request):
+        (outcome,) = run_batch(self.store, [request])
         if isinstance(outcome, FedRouterError):
             raise outcome
         return outcome

@@ -48,9 +48,14 @@ logger = logging.getLogger(__name__)
 
 
 class StoreFollower:
-    """The event loop's access to the store. `run` must be running."""
+    """The event loop's access to the store. `run` must be running.
 
-    def __init__(self, directory: Path, settings: Settings) -> None:
+    `report_progress` is called when a read shows a new table, a round's new state, or the last upload of a round.
+    """
+
+    def __init__(self, directory: Path, settings: Settings, report_progress: Callable[[], None] = lambda: None) -> None:
+        self._report_progress = report_progress
+        self._reported_progress: object = None
         self.store = open_store(directory, settings)
         # The latest table at the start or after a gap in the reads, if a restore may have brought it back.
         self.unconfirmed_version: int | None = None
@@ -211,6 +216,11 @@ class StoreFollower:
         if progress != self._progress:
             self._progress = progress
             self._wake_progress_polls()
+        if (key := (progress, latest_round and (latest_round.state, latest_round.has_pending_firm))) != (
+            self._reported_progress
+        ):
+            self._reported_progress = key
+            self._report_progress()
         if previous is None:
             self.first_read_time = time.monotonic()
             self.extend_catch_up()

@@ -8,7 +8,7 @@ import socket
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import uvicorn
 import uvloop
@@ -19,9 +19,9 @@ from fedrouter.coordinator.api.upload_slots import UploadSlots
 from fedrouter.coordinator.distribution import TableDistributor
 from fedrouter.coordinator.download_pacer import DownloadPacer
 from fedrouter.coordinator.follower import StoreFollower
-from fedrouter.coordinator.rounds.group_commit import UploadCommitter
 from fedrouter.coordinator.rounds.scheduler import RoundScheduler, enforce_retention
 from fedrouter.coordinator.settings import Settings, load_settings, open_store
+from fedrouter.coordinator.worker_signal import WorkerSignal
 from fedrouter.http.server.listeners import create_tls_context
 from fedrouter.http.server.supervisor import Heartbeat, supervise_workers
 
@@ -32,6 +32,14 @@ MAX_OPEN_FILE_COUNT = 65536
 GC_THRESHOLD = 50_000
 
 logger = logging.getLogger(__name__)
+
+
+class _SharedObjects(NamedTuple):
+    """What the workers inherit in order to coordinate."""
+
+    pacer: DownloadPacer
+    upload_slots: UploadSlots
+    signal: WorkerSignal
 
 
 class _EventLoop(uvloop.Loop):
@@ -82,7 +90,7 @@ def serve_coordinator(
         port = listeners[0].getsockname()[1]
     logger.info("coordinator_listening", extra={"host": host, "port": port})
     report_url(f"{'https' if tls_certificate else 'http'}://{f'[{host}]' if ':' in host else host}:{port}")
-    pacer, upload_slots = DownloadPacer(1e6 / 8 * table_mbit_s), UploadSlots()
+    shared = _SharedObjects(DownloadPacer(1e6 / 8 * table_mbit_s), UploadSlots(), WorkerSignal(worker_count))
     gc.set_threshold(GC_THRESHOLD)
 
     def run_worker(index: int, heartbeat: Heartbeat | None = None) -> None:
@@ -90,11 +98,7 @@ def serve_coordinator(
             heartbeat.start_in_thread()
         worker_index = index if heartbeat else None
         with asyncio.Runner(loop_factory=partial(_EventLoop, settings.header_timeout_seconds)) as runner:
-            runner.run(
-                _serve(
-                    directory, settings, listeners[index], tls_certificate, tls_key, worker_index, pacer, upload_slots
-                )
-            )
+            runner.run(_serve(directory, settings, listeners[index], tls_certificate, tls_key, worker_index, shared))
 
     if worker_count == 1:
         run_worker(0)
@@ -109,17 +113,17 @@ async def _serve(
     tls_certificate: Path | None,
     tls_key: Path | None,
     worker_index: int | None,
-    pacer: DownloadPacer,
-    upload_slots: UploadSlots,
+    shared: _SharedObjects,
 ) -> None:
-    follower = StoreFollower(directory, settings)
-    distributor, committer = TableDistributor(follower, pacer), UploadCommitter(follower)
+    follower = StoreFollower(directory, settings, shared.signal.notify_others)
+    distributor = TableDistributor(follower, shared.pacer)
+    shared.signal.listen(worker_index or 0, follower.request_read)
 
     class HttpProtocol(LimitedHttpProtocol):
         header_timeout_seconds = settings.header_timeout_seconds
 
     config = uvicorn.Config(
-        create_application(follower, distributor, committer, upload_slots, settings.body_timeout_seconds, worker_index),
+        create_application(follower, distributor, shared.upload_slots, settings.body_timeout_seconds, worker_index),
         http=HttpProtocol,
         ws="none",
         lifespan="off",
@@ -135,7 +139,7 @@ async def _serve(
     )
     gc.freeze()
     services = [_Server(config, follower).serve([listener])]
-    services += [follower.run(), distributor.run(), committer.run()]
+    services += [follower.run(), distributor.run()]
     # One worker runs the rounds, because a scheduler holds all uploads in memory.
     if not worker_index:
         services += [

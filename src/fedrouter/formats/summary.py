@@ -235,6 +235,12 @@ class Summary:
         return {name: getattr(self, name) for name in _ARRAY_NAMES}
 
 
+def replace_header_fields(content: bytes, **fields: Any) -> bytes:
+    """Return the bytes of a summary of the current version with other header `fields`. This validates no array."""
+    header, arrays = _FORMAT.decode(content)
+    return _FORMAT.encode(msgspec.structs.replace(header, **fields), arrays)
+
+
 def _check_sums(
     prefix: str, counts: NDArray[Any], quality_sums: NDArray[Any], cost_sums: NDArray[Any], min_count: int
 ) -> None:

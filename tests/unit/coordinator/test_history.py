@@ -69,7 +69,7 @@ def test_deleted_table_and_receipt_prove_no_restore(driver):
         recovery.check_proof(driver.store, entry)
     recovery.check_unauthenticated_statement(driver.store, proof)
     assert not driver.run(recovery.can_adopt_table, proof)
-    assert driver.run(uploads.get_federation_status, get_caller("y")).latest_receipt.round_id == record.round_id
+    assert driver.read_status(get_caller("y")).latest_receipt.round_id == record.round_id
     assert driver.run(uploads.list_receipts, get_caller("y")) == []
 
 

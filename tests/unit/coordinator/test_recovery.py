@@ -9,7 +9,7 @@ import pytest
 
 from fedrouter.coordinator.backup import back_up_coordinator, restore_coordinator
 from fedrouter.coordinator.settings import Settings, initialize_coordinator, rotate_admin_token, rotate_signing_key
-from fedrouter.coordinator.store import builds, federation, members, rounds, tables, uploads
+from fedrouter.coordinator.store import builds, federation, members, rounds, tables
 from fedrouter.coordinator.store.change_log import read_admin_change_log
 from fedrouter.coordinator.store.recovery import (
     adopt_changes,
@@ -33,7 +33,7 @@ def get_alarm(driver):
 
 
 def advance_ledger(driver, expected, new):
-    driver.run(uploads.advance_ledger, get_caller("x"), LedgerAdvance(expected, new, f"{new:064x}"))
+    driver.advance_ledger(get_caller("x"), LedgerAdvance(expected, new, f"{new:064x}"))
 
 
 def test_known_proofs_raise_no_alarm(driver):
@@ -59,14 +59,14 @@ def test_lost_proof_freezes_the_store_until_recovery(driver, kind):
             driver.upload("x", round_id, latest_receipt=proof.sign(driver.store.private_key))
         else:
             check_proof(driver.store, proof)
-    for target, *arguments in (
-        (builds.publish_round, round_id, create_table_data(), {}),
-        (tables.republish_table, api.TableSelector(old.version)),
-        (uploads.get_federation_status, get_caller("x")),
-        (uploads.advance_ledger, get_caller("x"), LedgerAdvance(0, 1, "0" * 64)),
+    for function, *arguments in (
+        (driver.run, builds.publish_round, round_id, create_table_data(), {}),
+        (driver.run, tables.republish_table, api.TableSelector(old.version)),
+        (driver.read_status, get_caller("x")),
+        (driver.advance_ledger, get_caller("x"), LedgerAdvance(0, 1, "0" * 64)),
     ):
         with pytest.raises(RestoreDetectedError):
-            driver.run(target, *arguments)
+            function(*arguments)
     assert driver.run(tables.retire_model, api.ModelSelector("a")).table_version is None
     assert driver.list_tables() == [old]
 
@@ -186,7 +186,7 @@ def test_lost_enrolment_undoes_no_later_revocation(driver, open_driver, tmp_path
     restored.run(members.remove_member, api.MemberName("firm", "y"))
     restored.run(adopt_changes, outdated_copy.changes)
     assert {caller.name for caller in restored.run(federation.read_snapshot, None).callers.values()} == {"admin", "new"}
-    assert restored.run(uploads.get_federation_status, get_caller("new")).is_ledger_restored
+    assert restored.read_status(get_caller("new")).is_ledger_restored
 
 
 def test_table_alone_proves_a_retirement_and_a_price(driver, open_driver, tmp_path):
@@ -220,7 +220,7 @@ def test_recovery_needs_a_signing_key_that_was_rotated_after_the_backup(driver, 
 
 def test_status_marks_a_restored_ledger_record_until_the_firm_advances(driver):
     def is_restored(name):
-        return driver.run(uploads.get_federation_status, get_caller(name)).is_ledger_restored
+        return driver.read_status(get_caller(name)).is_ledger_restored
 
     driver.add_firms(x=100)
     assert not is_restored("x")

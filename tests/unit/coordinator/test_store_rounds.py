@@ -14,7 +14,7 @@ from sqlalchemy import update
 from fedrouter.coordinator.metrics import _read_federation_metrics
 from fedrouter.coordinator.rounds.build_worker import finish_round, prefetch_summaries
 from fedrouter.coordinator.rounds.rules import MAX_BUILD_CLAIM_COUNT, MAX_BUILD_FAILURE_COUNT, ScheduleTimer
-from fedrouter.coordinator.store import builds, federation, members, rounds, schema, tables, uploads
+from fedrouter.coordinator.store import builds, federation, members, rounds, schema, tables
 from fedrouter.coordinator.store.transactions import procedure
 from fedrouter.errors import ConflictError, InvalidInputError, InvalidSummaryError, NotFoundError, SignatureError
 from fedrouter.formats import admin_messages as api
@@ -205,7 +205,7 @@ def test_round_open_during_pool_changes_publishes_the_current_pool(driver):
     ]
     assert [change.table_version - first.version for change in changes] == [3, 5, 7]
     assert get_price_factors(driver, changes[1].table_version) == {"b": 0.5, "c": 1}
-    open_round = driver.run(uploads.get_federation_status, get_caller("x")).open_round
+    open_round = driver.read_status(get_caller("x")).open_round
     assert {model.name: model.price_factor for model in open_round.models} == {"a": 1, "b": 0.5, "c": 1}
     driver.upload("x", round_id)
     driver.seal_round()

@@ -42,7 +42,7 @@ def test_retry_returns_the_same_receipt_even_after_the_next_round_opens(driver, 
     driver.run(rounds.cancel_round, api.RoundSelector())
     next_round_id = driver.open_round()
     assert driver.upload("x", round_id) == receipt
-    assert driver.run(uploads.get_federation_status, get_caller("x")).latest_receipt == receipt
+    assert driver.read_status(get_caller("x")).latest_receipt == receipt
     assert (driver.get_round(round_id).credited_weight, driver.get_round(next_round_id).upload_count) == (600, 0)
 
 
@@ -125,7 +125,7 @@ def test_racing_coordinators_acknowledge_exactly_the_manifest(driver, open_drive
 
 def test_ledger_is_a_compare_and_set(driver, round_id):
     def advance(expected, new, digest="a"):
-        return driver.run(uploads.advance_ledger, get_caller("x"), LedgerAdvance(expected, new, digest * 64))
+        return driver.advance_ledger(get_caller("x"), LedgerAdvance(expected, new, digest * 64))
 
     advance(0, 1)
     advance(0, 1)
@@ -147,7 +147,7 @@ def test_enrolment_is_all_or_nothing(driver):
 
 
 def test_revoked_firm_keeps_its_credit_and_its_ledger(driver, round_id):
-    driver.run(uploads.advance_ledger, get_caller("x"), LedgerAdvance(0, 3, "a" * 64))
+    driver.advance_ledger(get_caller("x"), LedgerAdvance(0, 3, "a" * 64))
     driver.upload("x", round_id, ledger_sequence=3)
     driver.run(members.revoke_member, api.MemberName("firm", "x"))
     with pytest.raises(AuthenticationError):
@@ -155,7 +155,7 @@ def test_revoked_firm_keeps_its_credit_and_its_ledger(driver, round_id):
     with pytest.raises(ConflictError, match="revoked"):
         driver.add_firms(x=600)
     driver.run(members.add_members, api.NewMembers((api.NewMember("firm", "x", "1" * 64, 600),)))
-    assert driver.run(uploads.get_federation_status, members.Caller("firm", "x", "1" * 64)).ledger_sequence == 3
+    assert driver.read_status(members.Caller("firm", "x", "1" * 64)).ledger_sequence == 3
     assert driver.seal_round().state == "sealed"
 
 

@@ -22,7 +22,6 @@ from fedrouter.coordinator.store import (
     retention,
     review,
     tables,
-    uploads,
 )
 from fedrouter.coordinator.store.change_log import list_history, read_admin_change_log, read_changes
 from fedrouter.coordinator.store.recovery import adopt_changes, adopt_table, recover_store
@@ -62,7 +61,7 @@ def unpack_store(directory, name="store.sqlite.xz"):
 def test_stored_federation_finishes_its_open_round(tmp_path, open_driver, name):
     driver = open_driver(unpack_store(tmp_path, name))
     driver.run(federation.open_federation)
-    status = driver.run(uploads.get_federation_status, get_caller("x"))
+    status = driver.read_status(get_caller("x"))
     assert (status.ledger_sequence, status.latest_receipt.credited_weight, status.models[0].price_factor) == (
         1,
         100,

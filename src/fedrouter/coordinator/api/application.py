@@ -26,7 +26,6 @@ from fedrouter.coordinator.api.upload_slots import UploadSlots
 from fedrouter.coordinator.distribution import TableDistributor
 from fedrouter.coordinator.follower import StoreFollower
 from fedrouter.coordinator.metrics import CoordinatorMetrics
-from fedrouter.coordinator.rounds.group_commit import UploadCommitter
 from fedrouter.errors import AuthenticationError, FedRouterError, InvalidInputError, RetryLaterError
 from fedrouter.formats.changes import ChangeLog
 from fedrouter.formats.messages import PUBLIC_KEY_HEADER_NAME, ErrorDetail, ErrorReply
@@ -44,7 +43,6 @@ logger = logging.getLogger(__name__)
 def create_application(
     follower: StoreFollower,
     distributor: TableDistributor,
-    committer: UploadCommitter,
     upload_slots: UploadSlots,
     body_timeout_seconds: float,
     worker_index: int | None = None,
@@ -52,7 +50,7 @@ def create_application(
     # FastAPI's own documentation pages load scripts from other hosts, and its schema cannot describe msgspec types.
     application = FastAPI(openapi_url=None, exception_handlers={HTTPException: _handle_routing_error})
     metrics = CoordinatorMetrics(follower, distributor, worker_index)
-    member_api = MemberApi(follower, distributor, committer, upload_slots, body_timeout_seconds)
+    member_api = MemberApi(follower, distributor, upload_slots, body_timeout_seconds)
     endpoints = member_api.endpoints + create_admin_endpoints(follower, body_timeout_seconds)
     public_key = derive_public_key(follower.store.private_key)
     get_document = cache(lambda: create_openapi_document(endpoints))

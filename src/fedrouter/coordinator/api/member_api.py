@@ -3,6 +3,7 @@
 import logging
 import re
 from contextlib import suppress
+from functools import partial
 
 from fastapi import Request, Response
 
@@ -20,7 +21,7 @@ from fedrouter.coordinator.api.requests import (
 from fedrouter.coordinator.api.upload_slots import UploadSlots
 from fedrouter.coordinator.distribution import TableDistributor
 from fedrouter.coordinator.follower import StoreFollower
-from fedrouter.coordinator.rounds.group_commit import UploadCommitter
+from fedrouter.coordinator.rounds.group_commit import MAX_BATCH_BYTES, RequestBatcher
 from fedrouter.coordinator.store import uploads
 from fedrouter.coordinator.store.members import Caller
 from fedrouter.coordinator.store.recovery import check_proof
@@ -48,6 +49,7 @@ from fedrouter.formats.table import MAX_TABLE_SIZE
 
 MAX_MESSAGE_SIZE = 64 << 10
 _MAX_POLL_SIZE = 1 << 20  # For the longest list of blocks.
+_ASSUMED_UPLOAD_SIZE = MAX_BATCH_BYTES // 8
 _POLL_PATH = "/v1/tables/poll"
 _STATUS_PATH = "/v1/federation"
 _CLIENT_PATHS = _STATUS_PATH, "/v1/ledger", "/v1/rounds/"
@@ -63,7 +65,6 @@ class MemberApi:
         self,
         follower: StoreFollower,
         distributor: TableDistributor,
-        committer: UploadCommitter,
         upload_slots: UploadSlots,
         body_timeout_seconds: float,
     ) -> None:
@@ -71,7 +72,10 @@ class MemberApi:
         self._store = follower.store
         self._public_key = derive_public_key(follower.store.private_key)
         self._distributor = distributor
-        self._committer = committer
+        self._statuses = RequestBatcher(follower, uploads.read_statuses)
+        self._advances = RequestBatcher(follower, uploads.advance_ledgers)
+        self._repetitions = RequestBatcher(follower, uploads.repeat_uploads, lambda _: _ASSUMED_UPLOAD_SIZE)
+        self._uploads = RequestBatcher(follower, uploads.commit_uploads, lambda upload: len(upload.content))
         self._body_timeout_seconds = body_timeout_seconds
         self._upload_slots = upload_slots
         self.endpoints = [
@@ -114,11 +118,11 @@ class MemberApi:
         """Record the caller's protocol version, and refuse another one. An operator's script need not state it."""
         if request.method == "PUT" and PROTOCOL_HEADER_NAME not in request.headers:
             return  # An upload's own format version states its release.
-        is_poll = request.url.path == _POLL_PATH
+        is_poll = (path := request.scope["path"]) == _POLL_PATH
         version = get_protocol_version(request, PROTOCOL_VERSION if caller.role == "admin" and not is_poll else 1)
-        if caller.role == "firm" and request.url.path.startswith(_CLIENT_PATHS):
+        if caller.role == "firm" and path.startswith(_CLIENT_PATHS):
             self._distributor.record_client(caller, version)
-        starts_upload = caller.role == "firm" and request.url.path == _STATUS_PATH
+        starts_upload = caller.role == "firm" and path == _STATUS_PATH
         if version == PROTOCOL_VERSION or (version == _PREVIOUS_PROTOCOL_VERSION and not starts_upload):
             return
         if is_poll:
@@ -129,7 +133,7 @@ class MemberApi:
 
     async def get_status(self, request: Request, caller: Caller) -> Response:
         """Get the federation's settings, the open round, and the calling firm's ledger number and latest receipt."""
-        return create_json_response(await self._follower.run_procedure(uploads.get_federation_status, caller))
+        return create_json_response(await self._statuses.run_request(caller))
 
     async def poll_progress(self, request: Request, caller: Caller) -> Response:
         """Wait until a round opens or a table is published."""
@@ -144,14 +148,13 @@ class MemberApi:
         """Compare and set the calling firm's ledger sequence number."""
         advance = decode_message(await read_body(request, MAX_MESSAGE_SIZE, self._body_timeout_seconds), LedgerAdvance)
         uploads.verify_receipt(caller, advance.latest_receipt, self._public_key)
-
-        def check_and_advance() -> None:
-            if advance.latest_receipt is not None:
-                check_proof(self._store, advance.latest_receipt)
+        try:
             self._follower.check_caught_up()
-            self._store.run(uploads.advance_ledger, caller, advance)
-
-        await self._follower.call(check_and_advance)
+        except RetryLaterError:
+            if advance.latest_receipt is not None:
+                await self._follower.call(partial(check_proof, self._store, advance.latest_receipt))
+            raise
+        await self._advances.run_request((caller, advance))
         return Response(status_code=204)
 
     async def accept_upload(self, request: Request, caller: Caller) -> Response:
@@ -170,12 +173,14 @@ class MemberApi:
             body = decode_message(
                 await read_body(request, MAX_MESSAGE_SIZE, self._body_timeout_seconds), RepeatedUpload
             )
-            content = await self._follower.call(lambda: uploads.repeat_upload(self._store, caller, round_id, body))
+            content = await self._repetitions.run_request(uploads.Repetition(caller.name, round_id, body))
             return await self._commit_upload(caller, round_id, content)
 
     async def _commit_upload(self, caller: Caller, round_id: int, content: bytes) -> Response:
         # Parsing takes about 1 ms. In a thread it would cost more in GIL handovers than it frees here.
-        receipt = await self._committer.commit_upload(uploads.parse_upload(caller, round_id, content, self._public_key))
+        receipt = await self._uploads.run_request(uploads.parse_upload(caller, round_id, content, self._public_key))
+        self._follower.record_receipt(receipt)
+        self._follower.request_read()  # This may be the round's last upload.
         fields = {"round_id": round_id, "firm": caller.name, "upload_digest": receipt.upload_digest}
         logger.info("upload_acknowledged", extra=fields)
         return create_json_response(receipt)

@@ -1,13 +1,15 @@
-"""The process that builds and publishes one round's table, so that a build cannot stall or crash its coordinator.
+"""The process that builds and publishes the rounds' tables, so that a build cannot stall or crash its coordinator.
 
-It starts while the round is open, and prefetches the uploads as they arrive. It reads the ID of the sealed round from
-standard input, and exits when that input closes. On a failure it prints the reason on standard output and exits with
-status 1.
+It starts while a round is open, and stays for the next, which then needs no imports and no loading of kernels. Each
+line of standard input is PREFETCH_COMMAND, IDLE_COMMAND or the ID of a sealed round, and it exits when that input
+closes. It prints an empty line after each build. On a failure it prints the reason instead, and exits with status 1.
 """
 
+import gc
 import logging
 import math
 import os
+import queue
 import signal
 import sys
 import threading
@@ -19,7 +21,7 @@ from itertools import groupby
 from operator import attrgetter
 from pathlib import Path
 
-from fedrouter.coordinator.rounds.rules import compute_manifest_digest
+from fedrouter.coordinator.rounds.rules import IDLE_COMMAND, PREFETCH_COMMAND, compute_manifest_digest
 from fedrouter.coordinator.settings import open_store, retry_while_unavailable
 from fedrouter.coordinator.store.builds import BuildInput, StaleBuildError, hold_round, publish_round, read_build_input
 from fedrouter.coordinator.store.rounds import get_manifest
@@ -31,11 +33,13 @@ from fedrouter.formats.admin_messages import Manifest, ReusedUpload, RoundSelect
 from fedrouter.formats.signatures import compute_digest
 from fedrouter.formats.summary import Summary
 from fedrouter.logging_setup import configure_logging
+from fedrouter.numerics.heap import trim_heap
 from fedrouter.policy.builder import build_table_data
 from fedrouter.policy.builder.plausibility import find_hold_reason
 
 READ_BATCH_SIZE = 32
-PREFETCH_INTERVAL_SECONDS = 1.0
+# The pause between two reads of the manifest doubles from the first of these to the second while no upload arrives.
+MIN_PREFETCH_INTERVAL_SECONDS, PREFETCH_INTERVAL_SECONDS = 0.02, 1.0
 NICENESS = 5
 
 logger = logging.getLogger("fedrouter.coordinator.rounds.build_worker")
@@ -93,10 +97,9 @@ def finish_round(store: Store, round_id: int, prefetched: dict[str, Summary] | N
 
 def prefetch_summaries(store: Store, summaries_by_digest: dict[str, Summary], stop_event: threading.Event) -> None:
     """Keep adding the latest round's uploads. From a database on another machine, 400 take about as long as a build."""
-    has_found_upload = False
-    # Without a pause during a burst, which the seal may follow at once.
-    while not stop_event.wait(0 if has_found_upload else PREFETCH_INTERVAL_SECONDS):
-        has_found_upload = False
+    interval_seconds = MIN_PREFETCH_INTERVAL_SECONDS
+    while not stop_event.wait(interval_seconds):
+        interval_seconds = min(2 * interval_seconds, PREFETCH_INTERVAL_SECONDS)
         # `finish_round` reads whatever is missing, and reports any error that persists.
         with suppress(FedRouterError):
             manifest = store.run(get_manifest, RoundSelector())
@@ -104,7 +107,7 @@ def prefetch_summaries(store: Store, summaries_by_digest: dict[str, Summary], st
             for digest in summaries_by_digest.keys() - {entry.upload_digest for entry in manifest.uploads}:
                 del summaries_by_digest[digest]
             for digest, summary in _read_summaries(store, manifest, summaries_by_digest):
-                summaries_by_digest[digest], has_found_upload = summary, True
+                summaries_by_digest[digest], interval_seconds = summary, MIN_PREFETCH_INTERVAL_SECONDS
                 if stop_event.is_set():
                     return
 
@@ -144,9 +147,28 @@ def _read_contents(store: Store, round_id: int, firm_ids: Sequence[str]) -> Iter
         yield from (contents.get(firm_id, b"") for firm_id in batch)
 
 
-def _exit_at_end_of_input() -> None:
-    os.read(sys.stdin.fileno(), 1)
+def _read_commands(commands: queue.SimpleQueue[str]) -> None:
+    for line in sys.stdin:
+        commands.put(line.strip())
     os._exit(0)
+
+
+def _run_commands(store: Store, commands: queue.SimpleQueue[str]) -> None:
+    summaries_by_digest, stop_event = dict[str, Summary](), threading.Event()
+    while True:
+        command = commands.get()
+        stop_event.set()
+        if command not in (PREFETCH_COMMAND, IDLE_COMMAND):
+            finish_round(store, int(command), summaries_by_digest)
+            print(flush=True)
+        summaries_by_digest, stop_event = {}, threading.Event()
+        if command == PREFETCH_COMMAND:
+            threading.Thread(
+                target=prefetch_summaries, args=(store, summaries_by_digest, stop_event), daemon=True
+            ).start()
+        else:
+            gc.collect()
+            trim_heap()
 
 
 def main() -> None:
@@ -155,23 +177,16 @@ def main() -> None:
     for signal_number in (signal.SIGINT, signal.SIGTERM):
         signal.signal(signal_number, signal.SIG_IGN)
     os.nice(NICENESS)
-    summaries_by_digest: dict[str, Summary] = {}
-    stop_event = threading.Event()
+    commands = queue.SimpleQueue[str]()
+    threading.Thread(target=_read_commands, args=(commands,), daemon=True).start()
     try:
-        store = open_store(Path(sys.argv[1]))
-        threading.Thread(target=prefetch_summaries, args=(store, summaries_by_digest, stop_event), daemon=True).start()
-        line = sys.stdin.readline()
-        stop_event.set()
-        if not line:
-            return
-        threading.Thread(target=_exit_at_end_of_input, daemon=True).start()
-        finish_round(store, int(line), summaries_by_digest)
+        _run_commands(open_store(Path(sys.argv[1])), commands)
     except RestoreDetectedError:
-        return
+        os._exit(0)
     except Exception as error:
         logger.exception("build_failed")
-        print(f"{type(error).__name__}: {error}")
-        sys.exit(1)
+        print(f"{type(error).__name__}: {error}", flush=True)
+        os._exit(1)  # The interpreter's shutdown would wait for the lock of standard input.
 
 
 if __name__ == "__main__":

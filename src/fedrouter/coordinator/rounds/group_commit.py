@@ -1,47 +1,61 @@
-"""Commits the uploads that arrive during one transaction together in the next. See journal/upload-commit.md."""
+"""Serves the requests that arrive during one transaction together in the next. See journal/upload-commit.md."""
 
 import asyncio
+from collections import deque
+from collections.abc import Callable, Sequence
 from functools import partial
+from typing import Generic, TypeVar
 
 from fedrouter.coordinator.follower import StoreFollower
-from fedrouter.coordinator.store.uploads import Upload, commit_uploads
-from fedrouter.formats.proofs import Receipt
+from fedrouter.coordinator.store.transactions import Store
+from fedrouter.errors import FedRouterError
+
+RequestT = TypeVar("RequestT")
+ResultT = TypeVar("ResultT")
 
 # Keeps a transaction far below its timeout.
 MAX_BATCH_BYTES = 6 << 20
 MAX_BATCH_SIZE = 64
 
-_Entry = tuple[Upload, asyncio.Future[Receipt | Exception]]
 
+class RequestBatcher(Generic[RequestT, ResultT]):
+    """Calls `run_batch`, which returns one outcome for each request, after all of those requests have arrived.
 
-class UploadCommitter:
-    """`run` must be running."""
+    `get_size` returns the number of bytes that a request reads or writes.
+    """
 
-    def __init__(self, follower: StoreFollower) -> None:
-        self._follower = follower
-        self._queue: asyncio.Queue[_Entry] = asyncio.Queue()
+    def __init__(
+        self,
+        follower: StoreFollower,
+        run_batch: Callable[[Store, Sequence[RequestT]], Sequence[ResultT | FedRouterError]],
+        get_size: Callable[[RequestT], int] = lambda request: 0,
+    ) -> None:
+        self._follower, self._run_batch, self._get_size = follower, run_batch, get_size
+        self._queue: deque[tuple[RequestT, asyncio.Future[ResultT | Exception]]] = deque()
+        self._task: asyncio.Task[None] | None = None
 
-    async def commit_upload(self, upload: Upload) -> Receipt:
-        future: asyncio.Future[Receipt | Exception] = asyncio.get_running_loop().create_future()
-        self._queue.put_nowait((upload, future))
+    async def run_request(self, request: RequestT) -> ResultT:
+        future: asyncio.Future[ResultT | Exception] = asyncio.get_running_loop().create_future()
+        self._queue.append((request, future))
+        if self._task is None or self._task.done():
+            self._task = asyncio.create_task(self._drain_queue())
         outcome = await asyncio.shield(future)
         if isinstance(outcome, Exception):
             raise outcome
-        self._follower.record_receipt(outcome)
         return outcome
 
-    async def run(self) -> None:
-        while True:
-            batch = [await self._queue.get()]
-            byte_count = len(batch[0][0].content)
-            while not self._queue.empty() and len(batch) < MAX_BATCH_SIZE and byte_count < MAX_BATCH_BYTES:
-                batch.append(self._queue.get_nowait())
-                byte_count += len(batch[-1][0].content)
-            commit = partial(commit_uploads, self._follower.store, [upload for upload, _ in batch])
-            outcomes: list[Receipt | Exception]
+    async def _drain_queue(self) -> None:
+        while self._queue:
+            requests, futures, byte_count = list[RequestT](), [], 0
+            while self._queue and len(requests) < MAX_BATCH_SIZE and byte_count < MAX_BATCH_BYTES:
+                request, future = self._queue.popleft()
+                requests.append(request)
+                futures.append(future)
+                byte_count += self._get_size(request)
+            outcomes: Sequence[ResultT | Exception]
             try:
-                outcomes = list(await self._follower.call(commit))
+                outcomes = await self._follower.call(partial(self._run_batch, self._follower.store, requests))
             except Exception as error:
-                outcomes = [error] * len(batch)
-            for (_, future), outcome in zip(batch, outcomes, strict=True):
+                outcomes = [error] * len(requests)
+            for future, outcome in zip(futures, outcomes, strict=True):
                 future.set_result(outcome)

@@ -26,6 +26,8 @@ SIZE_GROUP_COUNT = 4
 MAX_CLOCK_SKEW_MS = 5000
 # An open round's time is recorded at this interval. A longer gap is an outage, and counts as MAX_TICK_MS.
 TICK_MS, MAX_TICK_MS = 1000, 2000
+# Lines from a scheduler to its build process: read the latest round's uploads as they arrive, or release them.
+PREFETCH_COMMAND, IDLE_COMMAND = "prefetch", "idle"
 
 _TRANSITIONS: dict[RoundState, tuple[RoundState, ...]] = {
     "open": ("sealed", "refused"),

@@ -14,6 +14,8 @@ from fedrouter.coordinator.clocks import UptimeTimer
 from fedrouter.coordinator.follower import StoreFollower
 from fedrouter.coordinator.rounds.rules import (
     BUILD_LEASE_MS,
+    IDLE_COMMAND,
+    PREFETCH_COMMAND,
     DeadlineTimer,
     RoundAction,
     ScheduleTimer,
@@ -52,6 +54,7 @@ class RoundScheduler:
         self._build_timeout_seconds = build_timeout_seconds
         self._owner = secrets.token_hex(8)
         self._worker: Process | None = None
+        self._prefetched_round_id: int | None = None
         self._checked_space: EmbeddingSpace | None = None
         self._schedule_timer, self._deadline_timer = ScheduleTimer(), DeadlineTimer()
 
@@ -87,10 +90,13 @@ class RoundScheduler:
                 logger.info("round_advanced", extra=fields)
             self._follower.request_read()
         elif progress is None or progress.state not in ("open", "sealed"):
-            await self._stop_worker()
-        elif self._worker is None:
+            if self._worker is not None and self._prefetched_round_id is not None:
+                _send_command(self._worker, IDLE_COMMAND)
+            self._prefetched_round_id = None
+        elif self._prefetched_round_id != progress.round_id:
             # Starting early takes the worker's imports off the path from seal to publication.
-            self._worker = await self._start_worker()
+            _send_command(await self._ensure_worker(), PREFETCH_COMMAND)
+            self._prefetched_round_id = progress.round_id
 
     async def _finish_round(self, round_id: int) -> None:
         if not await self._follower.run_procedure(claim_build, round_id, self._owner):
@@ -103,7 +109,7 @@ class RoundScheduler:
             reason = f"it exceeded build_timeout_seconds={self._build_timeout_seconds:g}"
         finally:
             self._follower.request_read()
-            await self._stop_worker()
+            self._prefetched_round_id = None
         if reason is not None:
             logger.error("build_attempt_failed", extra={"round_id": round_id, "reason": reason})
             await self._follower.run_procedure(record_build_failure, round_id, reason[:MAX_REASON_LENGTH])
@@ -111,24 +117,31 @@ class RoundScheduler:
             await asyncio.sleep(BUILD_LEASE_MS / 1000)
 
     async def _run_worker(self, round_id: int) -> str | None:
-        """Return why the build failed, or None."""
+        """Return why the build failed, or None. Only a worker that has finished its build is kept."""
+        worker, is_finished = await self._ensure_worker(), False
+        assert worker.stdout is not None
+        _send_command(worker, str(round_id))
+        first_byte = asyncio.create_task(worker.stdout.read(1))
+        try:
+            while not (await asyncio.wait([first_byte], timeout=LEASE_RENEWAL_SECONDS))[0]:
+                with suppress(RetryLaterError):
+                    if not await self._follower.run_procedure(renew_build_lease, round_id, self._owner):
+                        return None
+            if is_finished := first_byte.result() == b"\n":
+                return None
+            output = first_byte.result() + await worker.stdout.read()
+            if (status := await worker.wait()) == 0:
+                return None
+            return output.decode(errors="replace").strip() or f"the build process ended with status={status}"
+        finally:
+            if not is_finished:
+                self._follower.request_read()
+                await self._stop_worker()
+
+    async def _ensure_worker(self) -> Process:
         if self._worker is None or self._worker.returncode is not None:
             self._worker = await self._start_worker()
-        worker = self._worker
-        assert worker.stdin is not None and worker.stdout is not None
-        # uvloop raises if the worker has just died. Its exit status reports that below.
-        with suppress(RuntimeError):
-            worker.stdin.write(f"{round_id}\n".encode())
-        output = asyncio.create_task(worker.stdout.read())
-        while not (await asyncio.wait([output], timeout=LEASE_RENEWAL_SECONDS))[0]:
-            with suppress(RetryLaterError):
-                if not await self._follower.run_procedure(renew_build_lease, round_id, self._owner):
-                    return None
-        self._follower.request_read()
-        status = await worker.wait()
-        if status == 0:
-            return None
-        return output.result().decode(errors="replace").strip() or f"the build process ended with status={status}"
+        return self._worker
 
     async def _start_worker(self) -> Process:
         arguments = "-m", "fedrouter.coordinator.rounds.build_worker", str(self._directory)
@@ -140,6 +153,13 @@ class RoundScheduler:
             with suppress(ProcessLookupError):
                 worker.kill()
             await worker.wait()
+
+
+def _send_command(worker: Process, command: str) -> None:
+    assert worker.stdin is not None
+    # uvloop raises if the worker has just died, which its exit status reports.
+    with suppress(RuntimeError):
+        worker.stdin.write(f"{command}\n".encode())
 
 
 async def enforce_retention(follower: StoreFollower) -> None:

@@ -66,10 +66,14 @@ def record_polls(
 @procedure("shared")
 def record_clients(transaction: Transaction, protocol_versions: Mapping[str, int]) -> None:
     """Store the protocol version of each firm's latest request."""
-    for version in set(protocol_versions.values()):
+    for version in sorted(set(protocol_versions.values())):
         names = [name for name, value in protocol_versions.items() if value == version]
         is_changed = members.c.name.in_(names) & (members.c.protocol_version != version)
-        transaction.execute(update(members).filter_by(role="firm").where(is_changed).values(protocol_version=version))
+        # The order is that in which ledger advances lock these rows.
+        query = select(members.c.name).filter_by(role="firm").where(is_changed).order_by(members.c.name)
+        if names := list(transaction.execute(query.with_for_update()).scalars()):
+            change = update(members).filter_by(role="firm").where(members.c.name.in_(names))
+            transaction.execute(change.values(protocol_version=version))
 
 
 def _attribute_refusals(transaction: Transaction, times_ms: RefusalTimes) -> list[NodePoll]:

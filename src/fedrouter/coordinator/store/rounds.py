@@ -3,7 +3,7 @@
 from typing import Any
 
 import msgspec
-from sqlalchemy import BigInteger, Row, case, exists, func, insert, literal, select, update
+from sqlalchemy import BigInteger, Row, bindparam, case, exists, func, insert, literal, select, update
 
 from fedrouter.coordinator.model_report import list_changed_models
 from fedrouter.coordinator.rounds import rules as round_logic
@@ -38,6 +38,12 @@ HAS_REVOKED_TOKEN = exists().where(
     participants.c.token_digest.is_(None) | (participants.c.token_digest == former_tokens.c.token_digest),
 )
 _SELECT_LATEST = select(rounds).order_by(rounds.c.round_id.desc()).limit(1)
+_SELECT_PENDING_FIRM = (
+    select(participants.c.firm_id)
+    .join(members, _IS_ACTIVE_FIRM & (members.c.name == participants.c.firm_id))
+    .where(participants.c.round_id == bindparam("round"), participants.c.upload_digest.is_(None))
+    .limit(1)
+)
 
 
 def find_round(transaction: Transaction, round_id: int | None = None) -> RoundRow | None:
@@ -82,12 +88,8 @@ def get_progress(transaction: Transaction) -> RoundProgress | None:
     row = find_round(transaction)
     if row is None:
         return None
-    pending_firms = (
-        select(participants.c.firm_id)
-        .join(members, _IS_ACTIVE_FIRM & (members.c.name == participants.c.firm_id))
-        .where(participants.c.round_id == row.round_id, participants.c.upload_digest.is_(None))
-    )
-    has_pending_firm = row.state == "open" and transaction.execute(pending_firms.limit(1)).first() is not None
+    parameters = {"round": row.round_id}
+    has_pending_firm = row.state == "open" and transaction.execute(_SELECT_PENDING_FIRM, parameters).first() is not None
     return RoundProgress(row.round_id, row.state, row.opened_ms, row.remaining_ms, row.build_lease_ms, has_pending_firm)
 
 

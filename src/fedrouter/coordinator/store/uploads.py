@@ -1,16 +1,16 @@
 """What a firm does: read the federation's status, advance its ledger and upload."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
-from dataclasses import dataclass, field, replace
-from typing import Any, TypeVar
+from dataclasses import dataclass, field
+from typing import Any, NamedTuple, TypeVar
 
 import msgspec
 from sqlalchemy import Row, bindparam, insert, select, update
 from sqlalchemy.exc import IntegrityError
 
 from fedrouter.coordinator.rounds.rules import compute_credit
-from fedrouter.coordinator.store.members import Caller, match_member
+from fedrouter.coordinator.store.members import Caller
 from fedrouter.coordinator.store.recovery import LostProofError, check_stored_digest, raise_alarm
 from fedrouter.coordinator.store.rounds import RoundRow, find_round, get_model_names
 from fedrouter.coordinator.store.schema import members, participants, routing_tables, upload_contents
@@ -23,7 +23,7 @@ from fedrouter.formats.federation import MIN_CELL_SIZE, MIN_CENTROID_SIZE, Model
 from fedrouter.formats.messages import AcknowledgedUpload, FederationStatus, LedgerAdvance, OpenRound, RepeatedUpload
 from fedrouter.formats.proofs import Receipt
 from fedrouter.formats.signatures import compute_digest
-from fedrouter.formats.summary import Summary
+from fedrouter.formats.summary import Summary, replace_header_fields
 
 MemberT = TypeVar("MemberT")
 
@@ -31,8 +31,13 @@ _MAX_LISTED_RECEIPT_COUNT = 100
 
 # The statements of the upload path are built once.
 _SELECT_MEMBER = select(members).where(members.c.token_digest == bindparam("digest"), members.c.state == "active")
-# The row lock serializes the concurrent ledger advances of one firm.
-_LOCK_MEMBER = _SELECT_MEMBER.with_for_update()
+_IS_CALLER = members.c.token_digest.in_(bindparam("digests")) & (members.c.state == "active")
+# The row locks serialize the concurrent ledger advances of one firm, and their order prevents deadlocks.
+_LOCK_MEMBERS = select(members).where(_IS_CALLER).order_by(members.c.name).with_for_update()
+_UPDATE_MEMBER = update(members).where(members.c.role == "firm", members.c.name == bindparam("member"))
+_SELECT_DIGESTS = select(participants.c.round_id, participants.c.firm_id, participants.c.upload_digest).where(
+    participants.c.round_id.in_(bindparam("rounds")), participants.c.firm_id.in_(bindparam("firms"))
+)
 _UPDATE_PARTICIPANT = update(participants).where(
     participants.c.round_id == bindparam("round"), participants.c.firm_id == bindparam("firm")
 )
@@ -41,13 +46,31 @@ _SELECT_UPLOADERS = (
     .outerjoin(
         participants, (participants.c.firm_id == members.c.name) & participants.c.round_id.in_(bindparam("rounds"))
     )
-    .where(members.c.token_digest.in_(bindparam("digests")), members.c.state == "active")
+    .where(_IS_CALLER)
 )
-_SELECT_LATEST_UPLOAD = (
+_SELECT_LATEST_UPLOADS = (
     select(participants)
     .where(participants.c.firm_id == bindparam("firm"), participants.c.upload_digest.is_not(None))
     .order_by(participants.c.round_id.desc())
+    .limit(_MAX_LISTED_RECEIPT_COUNT)
+)
+_uploads = participants.alias().c
+_LATEST_ROUND_ID = (
+    select(_uploads.round_id)
+    .where(_uploads.firm_id == members.c.name, _uploads.upload_digest.is_not(None))
+    .order_by(_uploads.round_id.desc())
     .limit(1)
+    .correlate(members)
+    .scalar_subquery()
+)
+_SELECT_FIRMS = (
+    select(members, *participants.c["round_id", "firm_id", "upload_digest", "credited_weight"])
+    .select_from(members)
+    .outerjoin(participants, (participants.c.firm_id == members.c.name) & (participants.c.round_id == _LATEST_ROUND_ID))
+    .where(_IS_CALLER)
+)
+_SELECT_CONTENTS = select(upload_contents.c.firm_id, upload_contents.c.content).where(
+    upload_contents.c.round_id == bindparam("round"), upload_contents.c.firm_id.in_(bindparam("firms"))
 )
 
 
@@ -59,6 +82,18 @@ class Upload:
     summary: Summary
     digest: str
     content: bytes = field(repr=False)
+
+
+class Repetition(NamedTuple):
+    firm_id: str
+    round_id: int
+    request: RepeatedUpload
+
+
+class _LedgerRecord(NamedTuple):
+    ledger_sequence: int
+    ledger_digest: str
+    is_ledger_restored: bool
 
 
 def verify_receipt(caller: Caller, receipt: Receipt | None, public_key: str) -> None:
@@ -78,21 +113,41 @@ def parse_upload(caller: Caller, round_id: int, content: bytes, public_key: str)
     return Upload(caller, summary, compute_digest(content), content)
 
 
-def repeat_upload(store: Store, caller: Caller, round_id: int, request: RepeatedUpload) -> bytes:
-    """Return the bytes that `request` stands for. They are committed as a copy, which no deletion affects."""
-    receipt = request.latest_receipt
-    for stored_round_id in (receipt.round_id, round_id):
-        with suppress(KeyError, InvalidSummaryError):
-            summary = Summary.from_bytes(store.run(read_upload_contents, stored_round_id, [caller.name])[caller.name])
-            summary = replace(
-                summary, round_id=round_id, ledger_sequence=request.ledger_sequence, latest_receipt=receipt
-            )
-            if compute_digest(content := summary.to_bytes()) == request.upload_digest:
-                return content
-    raise ConflictError(
-        f"no stored upload of firm={caller.name!r} gives upload_digest={request.upload_digest}; send the bytes",
-        "upload_missing",
-    )
+def repeat_uploads(store: Store, repetitions: Sequence[Repetition]) -> list[bytes | FedRouterError]:
+    """Return the bytes that each request stands for. They are committed as a copy, which no deletion affects."""
+    contents: dict[Repetition, bytes] = {}
+    # After a lost reply, the upload may be stored only in its own round.
+    for round_ids in zip(
+        *((entry.request.latest_receipt.round_id, entry.round_id) for entry in repetitions), strict=True
+    ):
+        for round_id in set(round_ids):
+            pairs = zip(repetitions, round_ids, strict=True)
+            if entries := [entry for entry, source_id in pairs if source_id == round_id and entry not in contents]:
+                stored = store.run(read_upload_contents, round_id, [entry.firm_id for entry in entries])
+                contents |= {entry: value for entry in entries if (value := _rebuild_upload(entry, stored))}
+    return [
+        contents.get(entry)
+        or ConflictError(
+            f"no stored upload of firm={entry.firm_id!r} gives upload_digest={entry.request.upload_digest}; "
+            "send the bytes",
+            "upload_missing",
+        )
+        for entry in repetitions
+    ]
+
+
+def _rebuild_upload(repetition: Repetition, stored_contents: Mapping[str, bytes]) -> bytes | None:
+    firm_id, round_id, request = repetition
+    with suppress(KeyError, InvalidSummaryError):
+        content = replace_header_fields(
+            stored_contents[firm_id],
+            round_id=round_id,
+            ledger_sequence=request.ledger_sequence,
+            latest_receipt=request.latest_receipt,
+        )
+        if compute_digest(content) == request.upload_digest:
+            return content
+    return None
 
 
 def get_round_models(state: FederationState, row: RoundRow) -> tuple[ModelSpec, ...]:
@@ -101,8 +156,12 @@ def get_round_models(state: FederationState, row: RoundRow) -> tuple[ModelSpec, 
     return tuple(specs[name] for name in get_model_names(row))
 
 
+def read_statuses(store: Store, callers: Sequence[Caller]) -> list[FederationStatus | FedRouterError]:
+    return store.run(_read_statuses, callers)
+
+
 @procedure("read")
-def get_federation_status(transaction: Transaction, caller: Caller) -> FederationStatus:
+def _read_statuses(transaction: Transaction, callers: Sequence[Caller]) -> list[FederationStatus | FedRouterError]:
     latest_round, table, state = find_round(transaction), find_table_record(transaction), transaction.state
     open_round = None
     if latest_round is not None and latest_round.state == "open":
@@ -120,19 +179,32 @@ def get_federation_status(transaction: Transaction, caller: Caller) -> Federatio
         tasks=state.tasks,
         discarded_periods=state.discarded_periods,
     )
-    if caller.role != "firm":
-        return status
-    member = _require_member(transaction.execute(_SELECT_MEMBER, {"digest": caller.token_digest}).first())
+    digests = [caller.token_digest for caller in callers if caller.role == "firm"]
+    firms = {row.token_digest: row for row in transaction.execute(_SELECT_FIRMS, {"digests": digests})}
+    outcomes: list[FederationStatus | FedRouterError] = []
+    for caller in callers:
+        try:
+            is_firm = caller.role == "firm"
+            outcomes.append(_add_firm(transaction, status, firms.get(caller.token_digest)) if is_firm else status)
+        except FedRouterError as error:
+            outcomes.append(error)
+    return outcomes
+
+
+def _add_firm(
+    transaction: Transaction, status: FederationStatus, row: Row[*tuple[Any, ...]] | None
+) -> FederationStatus:
+    """`row` has the member and its latest upload."""
+    member, state = _require_member(row), transaction.state
     # A restored store would report an old ledger sequence number, which an old ledger could match.
     state.check_alarm()
-    upload = transaction.execute(_SELECT_LATEST_UPLOAD, {"firm": caller.name}).first()
     return msgspec.structs.replace(
         status,
         ledger_sequence=member.ledger_sequence,
         ledger_digest=member.ledger_digest,
         # Earlier releases also set the column at enrolment.
         is_ledger_restored=member.is_ledger_restored and state.recovered_identifier > 0,
-        latest_receipt=None if upload is None else _create_receipt(upload).sign(transaction.private_key),
+        latest_receipt=None if member.round_id is None else _create_receipt(member).sign(transaction.private_key),
     )
 
 
@@ -140,8 +212,8 @@ def get_federation_status(transaction: Transaction, caller: Caller) -> Federatio
 def list_receipts(transaction: Transaction, caller: Caller) -> list[AcknowledgedUpload]:
     """Return the calling firm's latest acknowledged uploads, oldest first."""
     _require_member(transaction.execute(_SELECT_MEMBER, {"digest": caller.token_digest}).first())
-    entries, query = [], _SELECT_LATEST_UPLOAD.limit(_MAX_LISTED_RECEIPT_COUNT)
-    for upload in reversed(transaction.execute(query, {"firm": caller.name}).all()):
+    entries = []
+    for upload in reversed(transaction.execute(_SELECT_LATEST_UPLOADS, {"firm": caller.name}).all()):
         if (row := find_round(transaction, upload.round_id)) is None:
             continue
         receipt, table = (
@@ -155,12 +227,47 @@ def list_receipts(transaction: Transaction, caller: Caller) -> list[Acknowledged
     return entries
 
 
+def advance_ledgers(store: Store, advances: Sequence[tuple[Caller, LedgerAdvance]]) -> list[FedRouterError | None]:
+    """Compare and set in one transaction. Return why each advance was rejected, or None. Receipts must be verified."""
+    _raise_alarms(store, outcomes := store.run(_advance_ledgers, advances))
+    return outcomes
+
+
 @procedure("shared")
-def advance_ledger(transaction: Transaction, caller: Caller, request: LedgerAdvance) -> None:
-    member = _require_member(transaction.execute(_LOCK_MEMBER, {"digest": caller.token_digest}).first())
-    transaction.state.check_alarm()
-    if (member.ledger_sequence, member.ledger_digest) == (request.new_sequence, request.ledger_digest):
-        return
+def _advance_ledgers(
+    transaction: Transaction, advances: Sequence[tuple[Caller, LedgerAdvance]]
+) -> list[FedRouterError | None]:
+    receipts = [request.latest_receipt for _, request in advances if request.latest_receipt is not None]
+    keys = {"rounds": list({entry.round_id for entry in receipts}), "firms": [entry.firm_id for entry in receipts]}
+    digests = {(row.round_id, row.firm_id): row.upload_digest for row in transaction.execute(_SELECT_DIGESTS, keys)}
+    state = transaction.state  # Read before any row is locked.
+    rows = transaction.execute(_LOCK_MEMBERS, {"digests": [caller.token_digest for caller, _ in advances]})
+    records = {
+        row.token_digest: _LedgerRecord(row.ledger_sequence, row.ledger_digest, row.is_ledger_restored) for row in rows
+    }
+    outcomes: list[FedRouterError | None] = []
+    changes = {}
+    for caller, request in advances:
+        try:
+            if (receipt := request.latest_receipt) is not None:
+                check_stored_digest(transaction, receipt, digests.get((receipt.round_id, receipt.firm_id)))
+            record = _require_member(records.get(caller.token_digest))
+            state.check_alarm()
+            if (record.ledger_sequence, record.ledger_digest) != (request.new_sequence, request.ledger_digest):
+                _check_advance(caller, record, request)
+                record = records[caller.token_digest] = _LedgerRecord(
+                    request.new_sequence, request.ledger_digest, False
+                )
+                changes[caller.name] = {"member": caller.name, **record._asdict()}
+            outcomes.append(None)
+        except FedRouterError as error:
+            outcomes.append(error)
+    if changes:
+        transaction.execute(_UPDATE_MEMBER, list(changes.values()))
+    return outcomes
+
+
+def _check_advance(caller: Caller, member: _LedgerRecord, request: LedgerAdvance) -> None:
     stored, expected, new = member.ledger_sequence, request.expected_sequence, request.new_sequence
     # A firm that is enrolled again after a restore may already have a ledger, so its first advance may skip ahead.
     may_skip = member.is_ledger_restored or stored == 0
@@ -171,8 +278,6 @@ def advance_ledger(transaction: Transaction, caller: Caller, request: LedgerAdva
             f"expected_sequence={expected} and new_sequence={new}{advice if expected > stored else ''}",
             "ledger_conflict",
         )
-    changes = {"ledger_sequence": new, "ledger_digest": request.ledger_digest, "is_ledger_restored": False}
-    transaction.execute(update(members).where(match_member("firm", caller.name)).values(changes))
 
 
 def commit_uploads(store: Store, uploads: Sequence[Upload]) -> list[Receipt | FedRouterError]:
@@ -180,10 +285,7 @@ def commit_uploads(store: Store, uploads: Sequence[Upload]) -> list[Receipt | Fe
     # A key conflict means that another coordinator stored one of these uploads meanwhile. The next attempt sees it.
     for _ in range(len(uploads) + 1):
         with suppress(IntegrityError):
-            outcomes = store.run(_accept_uploads, uploads)
-            for outcome in outcomes:
-                if isinstance(outcome, LostProofError):
-                    raise_alarm(store, outcome.proof)
+            _raise_alarms(store, outcomes := store.run(_accept_uploads, uploads))
             return [entry.sign(store.private_key) if isinstance(entry, Receipt) else entry for entry in outcomes]
     raise FedRouterError("the store holds an upload that its round's manifest lacks", "store_damaged")
 
@@ -266,9 +368,8 @@ def _credit_upload(
 
 @procedure("read", LONG_TIMEOUT_SECONDS)
 def read_upload_contents(transaction: Transaction, round_id: int, firm_ids: list[str]) -> dict[str, bytes]:
-    columns = upload_contents.c
-    query = select(columns.firm_id, columns.content).where(columns.round_id == round_id, columns.firm_id.in_(firm_ids))
-    return {row.firm_id: row.content for row in transaction.execute(query)}
+    rows = transaction.execute(_SELECT_CONTENTS, {"round": round_id, "firms": firm_ids})
+    return {row.firm_id: row.content for row in rows}
 
 
 def check_privacy_settings(summary: Summary, state: FederationState) -> None:
@@ -285,6 +386,12 @@ def _validate_summary(summary: Summary, state: FederationState, row: RoundRow) -
     unknown_models = [name for name in summary.models if name not in pool]
     if unknown_models:
         raise InvalidSummaryError(f"summary has models={unknown_models} outside the round's pool {list(pool)}")
+
+
+def _raise_alarms(store: Store, outcomes: Sequence[object]) -> None:
+    for outcome in outcomes:
+        if isinstance(outcome, LostProofError):
+            raise_alarm(store, outcome.proof)
 
 
 def _require_member(member: MemberT | None) -> MemberT:
