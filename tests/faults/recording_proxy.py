@@ -12,12 +12,13 @@ import msgspec
 
 from fedrouter.errors import RetryLaterError
 from fedrouter.formats.admin_messages import ADD_MODEL, RETIRE_MODEL, SET_CONTEXT_SIZE, SET_PRICE
-from fedrouter.formats.messages import PollReply, RepeatedUpload
+from fedrouter.formats.messages import PollReply, RepeatedUpload, TablePoll
 from fedrouter.formats.proofs import Receipt
 from fedrouter.formats.signatures import compute_digest
 from fedrouter.formats.summary import Summary
 from fedrouter.formats.table import decode_table
-from fedrouter.http.poll_reply import decode_poll_reply
+from fedrouter.formats.table_patch import apply_patch
+from fedrouter.http.poll_reply import TablePatch, decode_poll_reply
 from fedrouter.http.transport import decode_error_reply
 from tests.faults.history import Anomaly, PoolChange, TableRead, Upload
 from tests.faults.json_server import QuietHandler, ThreadedServer
@@ -108,7 +109,7 @@ class RecordingProxy(ThreadedServer):
             with self._lock:
                 self.pending_upload_count -= 1
         elif response is not None and response.status_code == 200 and path == "/v1/tables/poll":
-            self._record_table(response, headers, times)
+            self._record_table(response, body, headers, times)
         elif path.startswith(_POOL_CHANGE_PATHS) and (response is None or not response.is_client_error):
             self._record_pool_change(path, msgspec.json.decode(body), times)
         if response is not None and response.status_code == 500:
@@ -124,7 +125,7 @@ class RecordingProxy(ThreadedServer):
             attribute, value = "is_in_pool", path.startswith(ADD_MODEL.path)
         self._writer.record_event(PoolChange(attribute=attribute, value=value, **times))
 
-    def _record_table(self, response, headers, times):
+    def _record_table(self, response, poll_body, headers, times):
         """Record the table that a poll returned. For a delta, that is the table which the coordinator holds."""
         if isinstance(content := decode_poll_reply(response), PollReply):
             if (delta := content.delta) is None:
@@ -135,6 +136,16 @@ class RecordingProxy(ThreadedServer):
                 return
             if decode_table(content := response.content)[1] != delta.proof:
                 self._record_anomaly(f"the delta of table version={delta.proof.version} has another digest")
+        elif isinstance(content, TablePatch):
+            served = msgspec.json.decode(poll_body, type=TablePoll).served_table
+            try:
+                response = self._client.get(f"/v1/tables/{served.version}", headers=headers).raise_for_status()
+            except httpx.HTTPError:
+                return
+            parent, proof = decode_table(response.content)
+            if proof.digest != served.digest:  # The store was restored in between.
+                return
+            content = apply_patch(parent.arrays, content.content)
         version, digest = decode_table(content)[1].version, self._writer.record_content(content)
         self._writer.record_event(TableRead(version=version, digest=digest, **times))
 

@@ -52,6 +52,7 @@ from fedrouter.formats.proofs import TableProof
 from fedrouter.formats.signatures import derive_public_key
 from fedrouter.formats.table import decode_table
 from fedrouter.formats.table_compression import compress_table
+from fedrouter.formats.table_patch import create_patch
 from fedrouter.policy.table_delta import apply_table_delta
 
 FLUSH_INTERVAL_SECONDS = 0.5
@@ -96,6 +97,7 @@ class TableDistributor:
         self._store = follower.store
         self._public_key = derive_public_key(follower.store.private_key)
         self._contents = _CallCache(follower, capacity=4)
+        self._patches = _CallCache(follower, capacity=8)
         self._files = _CallCache(follower, capacity=4)
         self._deltas = _CallCache(follower, CHECKED_PROOF_COUNT)
         self._checked_proofs = _CallCache(follower, CHECKED_PROOF_COUNT)
@@ -136,8 +138,8 @@ class TableDistributor:
             return self._stream_reply(snapshot, caller, poll)
         if not isinstance(answer, TableRecord):
             return answer
-        await self._get_content(answer, compress_table)  # A stream cannot report an error.
-        return self._stream_table(answer)
+        await self._encode_table(answer, poll)  # A stream cannot report an error.
+        return self._stream_table(answer, poll)
 
     async def record_outdated_poll(self, caller: Caller, poll: OutdatedPoll, protocol_version: int) -> None:
         """List the node for the operator. Its table still proves a restore."""
@@ -344,15 +346,15 @@ class TableDistributor:
         with suppress(FedRouterError):
             answer = await self._create_answer(await self._follower.get_recent_snapshot(), caller, poll, {})
         if isinstance(answer, TableRecord):
-            async for chunk in self._stream_table(answer):
+            async for chunk in self._stream_table(answer, poll):
                 yield chunk
         else:
             yield msgspec.json.encode(answer or PollReply())
 
-    async def _stream_table(self, table: TableRecord) -> AsyncIterator[bytes]:
+    async def _stream_table(self, table: TableRecord, poll: TablePoll) -> AsyncIterator[bytes]:
         async def wait_for_content() -> bytes:
             try:
-                content = await self._get_content(table, compress_table)
+                content = await self._encode_table(table, poll)
             except FedRouterError:
                 return msgspec.json.encode(PollReply())
             await self._pacer.wait_for_capacity(len(content))
@@ -370,6 +372,22 @@ class TableDistributor:
             return await self._follower.wait_for_change(snapshot, timeout_seconds)
         finally:
             self.waiting_poll_count -= 1
+
+    async def _encode_table(self, table: TableRecord, poll: TablePoll) -> bytes:
+        """Return a patch from the node's table if the store has that, and otherwise the compressed table."""
+        patch: bytes | None = None
+        if (served := poll.served_table) is not None and poll.node.has_table and poll.node.accepts_patch:
+            key = served.digest, table.digest
+            patch = await self._patches.get_result(key, partial(self._create_patch, served, table.version))
+        return patch or await self._get_content(table, compress_table)
+
+    def _create_patch(self, served: TableProof, version: int) -> bytes | None:
+        try:
+            source, proof = decode_table(self._store.run(read_table_content, served.version))
+        except (NotFoundError, InvalidInputError):
+            return None
+        is_served = proof.digest == served.digest
+        return create_patch(source.arrays, self._store.run(read_table_content, version)) if is_served else None
 
     async def _get_content(self, table: TableRecord, encode: Callable[[bytes], bytes]) -> bytes:
         content: bytes = await self._contents.get_result(

@@ -27,8 +27,15 @@ _METADATA_KEY = "__metadata__"
 
 def read_array_offsets(content: bytes) -> dict[str, int]:
     """Return the byte offset of each array in a valid container."""
+    return {name: offset for name, (offset, _) in read_array_layouts(content).items()}
+
+
+def read_array_layouts(content: bytes) -> dict[str, tuple[int, list[int]]]:
+    """Return the byte offset and the shape of each array in a valid container."""
     index, end = _read_index(content)
-    return {name: end + entry["data_offsets"][0] for name, entry in index.items() if name != _METADATA_KEY}
+    return {
+        name: (end + item["data_offsets"][0], item["shape"]) for name, item in index.items() if name != _METADATA_KEY
+    }
 
 
 def _read_index(content: bytes) -> tuple[dict[str, Any], int]:

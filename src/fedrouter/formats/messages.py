@@ -33,7 +33,7 @@ PUBLIC_KEY_HEADER_NAME = "fedrouter-public-key"
 MAX_BLOCK_COUNT = 4096
 MAX_WAIT_SECONDS = 55.0
 HEARTBEAT_SECONDS = 1.0
-# A newline every HEARTBEAT_SECONDS, and then the JSON of a PollReply or a compressed table.
+# A newline every HEARTBEAT_SECONDS, and then the JSON of a PollReply, a compressed table or a table patch.
 POLL_STREAM_MEDIA_TYPE = "application/x-fedrouter-poll"
 
 
@@ -170,6 +170,7 @@ class NodeState(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
 
     `change_digest` identifies its copy of the change log. `is_starting` means that it cannot tell whether its disk is
     current. `has_table` means that it holds the bytes of `served_table`, so it can upload them or apply a delta.
+    With `accepts_patch` too, a new table may come as its difference from that one.
     """
 
     node_id: Name
@@ -177,6 +178,7 @@ class NodeState(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     blocks: Blocks = {}
     is_starting: bool = False
     has_table: bool = False
+    accepts_patch: bool = False
 
 
 class TablePoll(msgspec.Struct, frozen=True):

@@ -9,7 +9,7 @@ from email.utils import parsedate_to_datetime
 
 import httpx
 
-from fedrouter.errors import FedRouterError, InvalidTableError, RetryLaterError
+from fedrouter.errors import FedRouterError, InvalidInputError, InvalidTableError, RetryLaterError
 from fedrouter.formats.changes import ChangeLog
 from fedrouter.formats.embedder import EmbedderSpec
 from fedrouter.formats.federation import EmbeddingSpace, get_time_ms
@@ -17,7 +17,8 @@ from fedrouter.formats.messages import Blocks, FederationStatus, NodeState, Poll
 from fedrouter.formats.poll_header import encode_poll_header
 from fedrouter.formats.proofs import TableProof
 from fedrouter.formats.signatures import compute_digest
-from fedrouter.http.poll_reply import decode_poll_reply
+from fedrouter.formats.table_patch import apply_patch
+from fedrouter.http.poll_reply import TablePatch, decode_poll_reply
 from fedrouter.http.transport import CoordinatorConnection, load_change_file, save_change_file
 from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.policy.table_delta import apply_table_delta
@@ -164,6 +165,8 @@ class Synchronizer:
         self._update_coordinator_time(response)
         if isinstance(reply, PollReply):
             self._apply_reply(reply)
+        elif isinstance(reply, TablePatch):
+            self._apply_patch(reply)
         else:
             self._accept_table(self.store.verify_table(reply) if reply else self._table)
         with self._lock_changes():
@@ -224,6 +227,7 @@ class Synchronizer:
             blocks=blocks,
             is_starting=not self._trusted.is_confirmed,
             has_table=self._table is not None and not self._has_delta_failed,
+            accepts_patch=True,
         )
         poll = TablePoll(self._settings.name, proof, wait_seconds, node)
         timeout_seconds = wait_seconds + _POLL_TIMEOUT_MARGIN_SECONDS
@@ -254,6 +258,18 @@ class Synchronizer:
             self._has_delta_failed = content is None
             if content is not None:
                 self._accept_table(self.store.verify_table(content))
+
+    def _apply_patch(self, patch: TablePatch) -> None:
+        """If the result is not a signed table, the next poll gets all of it."""
+        self._has_delta_failed, table = True, None
+        if self._table is not None:
+            try:
+                table = self.store.verify_table(apply_patch(self._table.table.data.arrays, patch.content))
+            except InvalidInputError as error:
+                _logger.warning("table patch is unusable", extra={"error": str(error)})
+        if table is not None:
+            self._has_delta_failed = False
+            self._accept_table(table)
 
     def _accept_table(self, table: SignedTable | None) -> None:
         """Activate the latest table of the coordinator or the firm store, if it has one."""
