@@ -251,7 +251,9 @@ def run_client(
         signal.signal(signal_number, request_stop)
     load_change_file(state_directory / "changes.json", load_credentials(credentials).public_key)
     with erasure_sender.send_periodically(poll_seconds):
-        round_ids = join_rounds(credentials, upload, stop_event, poll_seconds, max_rounds, refresher.refresh_blend)
+        round_ids = join_rounds(
+            credentials, upload, stop_event, poll_seconds, max_rounds, refresher.refresh_blend, refresher.prepare_blend
+        )
     print_result({"round_ids": round_ids}, as_json)
 
 

@@ -59,6 +59,7 @@ def connect_nodes(
     from fedrouter.policy.table.blend import Blend
     from fedrouter.router.client import RouterClient
     from fedrouter.router.shared_store.blend import publish_blend
+    from fedrouter.router.state.table_wait import wait_for_table
 
     if bool(node_urls) != bool(node_token_file):
         raise typer.BadParameter("give --node-url and --node-token-file together")
@@ -85,6 +86,7 @@ def connect_nodes(
         models,
         store_url,
         cost_weight,
+        wait_for_table,
     )
     sender = ErasureSender(
         state_directory,

@@ -1,9 +1,11 @@
 """Samples the log into the firm's blend, and puts that where the firm's routing nodes read it."""
 
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from contextlib import suppress
+from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
+from typing import NamedTuple
 
 from fedrouter.client.evaluation.blend_sample import create_blend
 from fedrouter.client.logs.config import load_log_config
@@ -17,9 +19,19 @@ from fedrouter.http.transport import CoordinatorConnection
 from fedrouter.policy.table.routing_table import RoutingTable
 
 
-@dataclass(frozen=True)
+class _PreparedBlend(NamedTuple):
+    """`basis` is all that the blend has taken from the table."""
+
+    basis: tuple[object, ...]
+    digest: str
+
+
+@dataclass
 class BlendRefresher:
-    """Writes the blend into `state_directory` and the nodes' `data_directories`, and passes it to `send_blend`."""
+    """Writes the blend into `state_directory` and the nodes' `data_directories`, and passes it to `send_blend`.
+
+    `read_node_table` returns the table of a version from one of the given directories, or no bytes.
+    """
 
     log: Path
     log_config: Path | None
@@ -29,15 +41,32 @@ class BlendRefresher:
     prices: Sequence[ModelSpec]
     store_url: str | None = None
     cost_weight: float | None = None
+    read_node_table: Callable[[Sequence[Path], int], bytes] | None = None
+    _prepared: _PreparedBlend | None = field(default=None, init=False)
+
+    def prepare_blend(self, connection: CoordinatorConnection) -> str | None:
+        """Do the work of the next `refresh_blend` now, so that the nodes apply the next table and its blend at once."""
+        self._prepared = None
+        self._prepared = self._write_blend(connection, None)
+        return self._prepared.digest if self._prepared else None
 
     def refresh_blend(self, connection: CoordinatorConnection) -> str | None:
-        """Return the digest of the new blend, or None if there is no table yet."""
+        """Return the digest of the blend for the table in force, or None if there is no table yet."""
+        prepared, self._prepared = self._prepared, None
+        result = self._write_blend(connection, prepared)
+        return result.digest if result else None
+
+    def _write_blend(self, connection: CoordinatorConnection, prepared: _PreparedBlend | None) -> _PreparedBlend | None:
+        read_table = self.read_node_table and partial(self.read_node_table, self.list_node_directories())
         # Otherwise, rows that were read before an erasure could be written after it.
         with open_session(connection, self.state_directory, self.store_url) as session:
-            if (table := fetch_table(connection, session.status, self.state_directory)) is None:
+            if (table := fetch_table(connection, session.status, self.state_directory, read_table)) is None:
                 return None
             # A missing or old ledger lacks the erasures since.
             session.check_ledger(header := session.store.load_header())
+            basis = table.header.models, table.header.embedding_space, table.header.embedder
+            if prepared and prepared.basis == basis:
+                return prepared
             source = open_filtered_log(self.log, self.log_config, session.store, header)
             source.set_default_embedder(session.status.embedder, connection.fetch_file)
             source.enable_stored_totals()
@@ -46,12 +75,12 @@ class BlendRefresher:
             prices = [model for model in self.prices if model.name not in retired_names]
             blend = create_blend(source, RoutingTable(table), prices=prices, cost_weight=self.cost_weight)
             self._distribute_blend(content := blend.to_bytes())
-        return compute_digest(content)
+        return _PreparedBlend(basis, compute_digest(content))
 
     def _distribute_blend(self, content: bytes) -> None:
         """Try every destination, then raise the first error."""
         directories, errors = (self.state_directory, *self.list_node_directories()), []
-        writers = [partial(write_file_atomically, directory / BLEND_FILE_NAME) for directory in directories]
+        writers = [partial(_save_blend, directory / BLEND_FILE_NAME) for directory in directories]
         for write_blend in filter(None, (*writers, self.send_blend)):
             try:
                 write_blend(content)
@@ -69,3 +98,11 @@ class BlendRefresher:
         return self.data_directories or [
             parent for parent in parents if any(map(Path.is_dir, (parent / "audit", parent / "tables")))
         ]
+
+
+def _save_blend(path: Path, content: bytes) -> None:
+    """Leave an equal file as it is, because a node prepares its table again for each new one."""
+    with suppress(OSError):
+        if path.read_bytes() == content:
+            return
+    write_file_atomically(path, content)

@@ -33,10 +33,12 @@ def join_rounds(
     poll_seconds: float,
     max_round_count: int | None = None,
     refresh_blend: Callable[[CoordinatorConnection], str | None] | None = None,
+    prepare_blend: Callable[[CoordinatorConnection], str | None] | None = None,
 ) -> list[int]:
     """Call `upload` once in each round until `stop_event` is set, and return the IDs of the rounds joined.
 
-    `refresh_blend` is called once for each new table. A replaced token in `credentials_path` needs no restart.
+    `refresh_blend` is called once for each new table, and `prepare_blend` after an upload, while the round goes on.
+    A replaced token in `credentials_path` needs no restart.
 
     Outages and bad logs are logged and retried. A revoked credential or an unusable ledger needs a person and raises.
     """
@@ -64,7 +66,8 @@ def join_rounds(
                     # A store that was put back to an earlier state no longer has the receipt.
                     has_receipt = status.latest_receipt is not None and status.latest_receipt.round_id == round_id
                 is_delayed = round_id == failed_round_id and time.monotonic() < retry_time
-                if round_id and not (has_receipt and round_id in round_ids[-1:]) and not is_delayed:
+                is_upload_due = bool(round_id) and not (has_receipt and round_id in round_ids[-1:]) and not is_delayed
+                if is_upload_due:
                     result = upload(connection)
                     if result.round_id not in round_ids[-1:]:
                         round_ids.append(result.round_id)
@@ -75,6 +78,8 @@ def join_rounds(
                         logger.warning("evaluations_withheld", extra={"round_id": result.round_id, **counts})
                 if refresh_blend and (table_version != blend_version or time.monotonic() > blend_retry_time):
                     blend_version, blend_retry_time = table_version, _try_refresh(refresh_blend, connection)
+                elif prepare_blend and is_upload_due and table_version:
+                    blend_retry_time = _try_refresh(prepare_blend, connection, "blend_prepared")
                 refusal_deadline = math.inf
             except AuthenticationError as error:
                 if error.code == "token_replaced":
@@ -123,11 +128,13 @@ def _wait_for_progress(
 
 
 def _try_refresh(
-    refresh_blend: Callable[[CoordinatorConnection], str | None], connection: CoordinatorConnection
+    refresh_blend: Callable[[CoordinatorConnection], str | None],
+    connection: CoordinatorConnection,
+    event: str = "blend_refreshed",
 ) -> float:
     """Return the time at which to try again. A failure must not delay an upload, and nodes keep their last blend."""
     try:
-        logger.info("blend_refreshed", extra={"blend_digest": refresh_blend(connection)})
+        logger.info(event, extra={"blend_digest": refresh_blend(connection)})
     except LedgerError:
         raise
     except (FedRouterError, OSError) as error:

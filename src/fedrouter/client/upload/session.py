@@ -1,6 +1,6 @@
 """One locked use of a ledger that has been compared with the coordinator's record of it."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
@@ -26,6 +26,9 @@ from fedrouter.formats.signatures import SIGNATURE_SIZE, compute_digest
 from fedrouter.formats.table import TableData
 from fedrouter.http.transport import CoordinatorConnection
 
+# Returns a routing node's unverified copy of the table with the given version, or no bytes.
+TableReader = Callable[[int], bytes]
+
 _MAX_DOWNLOAD_COUNT = 3
 _TABLE_FILE_NAME = "latest.table"
 
@@ -37,12 +40,17 @@ def fetch_status(connection: CoordinatorConnection) -> FederationStatus:
     return connection.fetch_json("GET", "/v1/federation", FederationStatus)
 
 
-def fetch_table(connection: CoordinatorConnection, status: FederationStatus, state_directory: Path) -> TableData | None:
+def fetch_table(
+    connection: CoordinatorConnection,
+    status: FederationStatus,
+    state_directory: Path,
+    read_node_table: TableReader | None = None,
+) -> TableData | None:
     """Return the verified table in force, or None if the federation has none in its present embedding space."""
     if status.table_version is None:
         return None
     try:
-        table = download_table(connection, status.table_version, state_directory, status.table_digest)
+        table = download_table(connection, status.table_version, state_directory, status.table_digest, read_node_table)
     except NotFoundError as error:
         # The store was restored after it had reported `status`.
         raise RetryLaterError(f"the coordinator no longer has table version={status.table_version}") from error
@@ -50,26 +58,39 @@ def fetch_table(connection: CoordinatorConnection, status: FederationStatus, sta
 
 
 def download_table(
-    connection: CoordinatorConnection, version: int, state_directory: Path | None, digest: str | None = None
+    connection: CoordinatorConnection,
+    version: int,
+    state_directory: Path | None,
+    digest: str | None = None,
+    read_node_table: TableReader | None = None,
 ) -> TableData:
     """Return a verified table. A download that fails verification may be damaged in transit, and is repeated.
 
     With `digest`, a copy in `state_directory` serves later calls, because a blend and the next upload share a table.
+    A node's copy with that digest saves the download.
     """
     key = TrustedKey(connection.credentials, state_directory)
     path = state_directory / _TABLE_FILE_NAME if digest and state_directory else None
-    with suppress(OSError, InvalidTableError, SignatureError):
-        if path and compute_digest((content := path.read_bytes())[:-SIGNATURE_SIZE]) == digest:
-            return key.accept_table(content)
 
-    def download_once() -> TableData:
-        content = connection.send_request("GET", f"/v1/tables/{version}").content
+    def has_digest(content: bytes) -> bool:
+        return compute_digest(memoryview(content)[:-SIGNATURE_SIZE]) == digest
+
+    def accept_and_save(content: bytes) -> TableData:
         table = key.accept_table(content)
         if path:
             with suppress(OSError):
                 write_file_atomically(path, content)
         return table
 
+    def download_once() -> TableData:
+        return accept_and_save(connection.send_request("GET", f"/v1/tables/{version}").content)
+
+    with suppress(OSError, InvalidTableError, SignatureError):
+        if path and has_digest(content := path.read_bytes()):
+            return key.accept_table(content)
+    with suppress(OSError, InvalidTableError, SignatureError):
+        if read_node_table and has_digest(content := read_node_table(version)):
+            return accept_and_save(content)
     for _ in range(_MAX_DOWNLOAD_COUNT - 1):
         with suppress(InvalidTableError, SignatureError):
             return download_once()
