@@ -89,3 +89,22 @@ def test_round_that_the_status_showed_before_the_poll_gets_one_upload(tmp_path, 
         monkeypatch.setattr("fedrouter.client.upload.participant._wait_for_progress", lambda *_: next(replies))
         join_rounds(tmp_path / "firm.json", upload, stop_event, 0.05)
     assert uploaded_round_ids == round_ids[1:]
+
+
+def test_client_uploads_as_soon_as_a_lost_coordinator_is_back(tmp_path):
+    upload = partial(upload_log, create_rows(600, models=MODELS), state_directory=tmp_path / "state")
+    stop_event, statuses = threading.Event(), []
+    with ThreadPoolExecutor(1) as executor:
+        try:
+            with run_coordinator(tmp_path / "coordinator") as coordinator:
+                coordinator.admin.add_firm("firm", 100).save(tmp_path / "firm.json")
+                # Each wait of the client would otherwise take at least half an hour.
+                arguments = tmp_path / "firm.json", upload, stop_event, 3600, 1
+                future = executor.submit(join_rounds, *arguments, warm_up=lambda _, status: statuses.append(status))
+                wait_until(lambda: statuses)
+                coordinator.process.kill()
+            with run_coordinator(tmp_path / "coordinator") as coordinator:
+                assert [coordinator.admin.open_round().round_id] == future.result(60)
+        finally:
+            stop_event.set()
+    assert len(statuses) == 1

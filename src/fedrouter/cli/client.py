@@ -223,6 +223,7 @@ def run_client(
     HTTPS_PROXY, NO_PROXY and SSL_CERT_FILE are honored.
     """
     from fedrouter.client.upload.participant import join_rounds
+    from fedrouter.client.upload.warm_up import warm_up_client
     from fedrouter.client.uploader import upload_log
 
     configure_logging()
@@ -252,8 +253,9 @@ def run_client(
     load_change_file(state_directory / "changes.json", load_credentials(credentials).public_key)
     with erasure_sender.send_periodically(poll_seconds):
         round_ids = join_rounds(
-            credentials, upload, stop_event, poll_seconds, max_rounds, refresher.refresh_blend, refresher.prepare_blend
-        )
+            credentials, upload, stop_event, poll_seconds, max_rounds, refresher.refresh_blend, refresher.prepare_blend,
+            partial(warm_up_client, log_config),
+        )  # fmt: skip
     print_result({"round_ids": round_ids}, as_json)
 
 
