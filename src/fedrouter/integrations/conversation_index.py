@@ -179,7 +179,7 @@ class ConversationIndex:
         return None
 
     async def _find_lone_turns(self, keys: Sequence[int]) -> Mapping[int, Turn]:
-        if not (writer := self._usage.start_syncing()).is_offline:
+        if not (writer := self._usage.start_syncing()).is_offline and writer.may_hold_turn(keys):
             await writer.wait_for_commit(writer.start_commit())  # The hash table may have dropped a recent turn.
         with contextlib.suppress(FedRouterError):
             return await self._lookup.find_values(keys)

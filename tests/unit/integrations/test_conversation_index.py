@@ -53,6 +53,18 @@ def test_reboot_keeps_ids_and_only_a_shared_store_gets_a_prompts_hash(open_index
     assert find_turn(index, 8, ID_KEY) == ("a", 30, 0)
 
 
+@pytest.mark.parametrize("store_url", [None])
+def test_lookup_in_a_lone_store_commits_only_for_a_pending_turn(open_index, tmp_path):
+    with mock.patch("fedrouter.integrations.usage.recorder.SYNC_INTERVAL_SECONDS", 600):
+        index, recorder, _ = open_index()
+        index.record_turn({ID_KEY: 20}, [ID_KEY], "b")
+        clear_volatile_state(tmp_path / "a")
+        writer = recorder.start_syncing()
+        with mock.patch.object(writer, "wait_for_commit", wraps=writer.wait_for_commit) as wait_for_commit:
+            assert (find_turn(index, 8), wait_for_commit.call_count) == (None, 0)
+            assert find_turn(index, ID_KEY) == ("b", 20, 0)
+
+
 def test_turn_that_a_full_disk_has_refused_is_stored_later(open_index):
     index, recorder, store = open_index()
     with stop_store(store), mock.patch.object(os, "pwrite", fail_writing):

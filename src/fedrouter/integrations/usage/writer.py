@@ -91,6 +91,13 @@ class Writer:
             self._log.append_entry(entry := LogEntry(self._sequence, turns=[*map(bound_turn, logged_turns)]))
             self._add_pending_entry(entry)
 
+    def may_hold_turn(self, keys: Collection[int]) -> bool:
+        """Return False if the store has each logged turn of this writer under `keys`."""
+        with self.mutex:
+            if self._dropped_sequence or len(self._pending_entries) > MAX_BATCH_SIZE:
+                return True
+            return any(turn.key in keys for entry in self._pending_entries for turn in entry.turns)
+
     def can_renew(self) -> bool:
         return not (self.is_offline or self._has_renewal_failed)
 
