@@ -56,10 +56,6 @@ def has_filling_group() -> bool:
     return asyncio.get_running_loop() in _groups_by_loop
 
 
-def has_active_group() -> bool:
-    return bool(_tasks)
-
-
 def _start_task(loop: asyncio.AbstractEventLoop, coroutine: Any) -> None:
     _tasks.add(loop.create_task(coroutine, context=contextvars.Context()))
 

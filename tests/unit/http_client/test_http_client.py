@@ -185,12 +185,12 @@ def test_tunnel_verifies_the_server_and_reports_each_failure(run):
 def test_relay_gets_chunks_only_from_their_size_line(seed):
     """The reads cut the stream anywhere, and a chunk's content looks like a chunk."""
 
-    def relay_chunk(data):
+    def relay_chunks(data):
         assert offset in chunk_offsets
         if is_consumed := data in chunks:
             parts.append(data.partition(b"\r\n")[2][:-2])
             relayed_chunks.append(data)
-        return is_consumed
+        return b"" if is_consumed else data
 
     async def feed_reads():
         nonlocal offset
@@ -208,5 +208,5 @@ def test_relay_gets_chunks_only_from_their_size_line(seed):
     chunks = [b"%x\r\n%b\r\n" % (len(content), content) for content in contents]
     body, chunk_offsets = b"".join(chunks) + b"0\r\n\r\n", list(itertools.accumulate(map(len, chunks), initial=0))
     read_offsets = {0, *random.sample(chunk_offsets, 50), *random.sample(range(len(body)), 60)}
-    relay = SimpleNamespace(relay_chunk=relay_chunk, relay_part=lambda part: parts.append(part) or b"")
+    relay = SimpleNamespace(relay_chunks=relay_chunks, relay_part=lambda part: parts.append(part) or b"")
     assert asyncio.run(feed_reads()) == b"".join(contents) and relayed_chunks

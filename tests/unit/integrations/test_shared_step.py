@@ -2,7 +2,7 @@
 
 import asyncio
 
-from fedrouter.integrations.shared_step import SharedStep, has_active_group, has_filling_group
+from fedrouter.integrations.shared_step import SharedStep, has_filling_group
 
 
 def test_steps_start_by_rank_and_neither_waits_for_or_fails_the_other():
@@ -18,7 +18,7 @@ def test_steps_start_by_rank_and_neither_waits_for_or_fails_the_other():
         gate, first_step, last_step = asyncio.Event(), SharedStep(run_first_step), SharedStep(run_last_step, rank=1)
         futures = [last_step.add_item("c"), first_step.add_item("a"), first_step.add_item("b")]
         await futures[0]
-        assert has_active_group() and not has_filling_group()
+        assert not has_filling_group()
         gate.set()
         return await asyncio.gather(*futures, return_exceptions=True)
 

@@ -62,34 +62,40 @@ class HttpClient:
             connection.close()
         await asyncio.sleep(0)  # A transport closes its socket in the loop's next iteration.
 
-    async def _connect(self, protocol: asyncio.Protocol) -> asyncio.Transport:
-        if self._proxy is not None and self._url.scheme == "https":
-            return await self._open_tunnel(protocol, self._proxy)
-        return await self._open_transport(protocol, self._proxy or self._url)
-
-    async def _open_transport(self, protocol: asyncio.Protocol, url: URL) -> asyncio.Transport:
-        loop = asyncio.get_running_loop()
+    async def _connect(self, connection: ClientConnection) -> asyncio.Transport:
+        loop, url = asyncio.get_running_loop(), self._proxy or self._url
         addresses = await loop.getaddrinfo(url.raw_host, url.port, type=socket.SOCK_STREAM)
         stream = await aiohappyeyeballs.start_connection(addresses, happy_eyeballs_delay=_NEXT_ADDRESS_DELAY_SECONDS)
-        tls_context, host = (self._tls_context, url.raw_host) if url.scheme == "https" else (None, None)
-        return (await loop.create_connection(lambda: protocol, sock=stream, ssl=tls_context, server_hostname=host))[0]
-
-    async def _open_tunnel(self, protocol: asyncio.Protocol, proxy: URL) -> asyncio.Transport:
-        handshake, authority = _TunnelHandshake(), f"{self._url.host_subcomponent}:{self._url.port}"
-        headers = encode_headers({"host": authority} | _create_proxy_headers(proxy))
-        transport = await self._open_transport(handshake, proxy)
+        handshake = _TunnelHandshake() if self._proxy is not None and self._url.scheme == "https" else None
+        protocol = handshake or connection
+        transport = connection.socket_transport = (await loop.create_connection(lambda: protocol, sock=stream))[0]
         try:
-            transport.write(b"CONNECT %b HTTP/1.1\r\n%b\r\n" % (authority.encode(), headers))
-            await handshake.end_event.wait()
-            if not 200 <= handshake.status < 300:
-                raise ConnectionError(f"the proxy replied to CONNECT with status={handshake.status or None}")
-            loop, host = asyncio.get_running_loop(), self._url.raw_host
-            tls_transport = await loop.start_tls(transport, protocol, self._tls_context, server_hostname=host)
-            assert tls_transport is not None
-            return tls_transport
+            if url.scheme == "https":
+                transport = await self._start_tls(transport, protocol, url)
+            if handshake is not None:
+                await self._open_tunnel(transport, handshake, url)
+                transport = await self._start_tls(transport, connection, self._url)
         except BaseException:
-            transport.abort()
+            connection.socket_transport.abort()
             raise
+        return transport
+
+    async def _start_tls(self, transport: asyncio.Transport, protocol: asyncio.Protocol, url: URL) -> asyncio.Transport:
+        if transport.is_closing():
+            raise ConnectionError("the connection closed before the TLS handshake")
+        loop = asyncio.get_running_loop()
+        tls_transport = await loop.start_tls(transport, protocol, self._tls_context, server_hostname=url.raw_host)
+        if tls_transport is None:
+            raise ConnectionError("the connection closed after the TLS handshake")
+        return tls_transport
+
+    async def _open_tunnel(self, transport: asyncio.Transport, handshake: "_TunnelHandshake", proxy: URL) -> None:
+        authority = f"{self._url.host_subcomponent}:{self._url.port}"
+        headers = encode_headers({"host": authority} | _create_proxy_headers(proxy))
+        transport.write(b"CONNECT %b HTTP/1.1\r\n%b\r\n" % (authority.encode(), headers))
+        await handshake.end_event.wait()
+        if not 200 <= handshake.status < 300:
+            raise ConnectionError(f"the proxy replied to CONNECT with status={handshake.status or None}")
 
 
 class _TunnelHandshake(asyncio.Protocol):

@@ -10,7 +10,9 @@ from typing import Protocol
 
 import httptools
 
-Connect = Callable[[asyncio.Protocol], Awaitable[asyncio.Transport]]
+from fedrouter.http.client.poller import SocketPoller
+
+Connect = Callable[["ClientConnection"], Awaitable[asyncio.Transport]]
 
 CONNECT_TIMEOUT_SECONDS = 5.0
 # A timeout that is counted in ticks does not expire because this process is paused or busy.
@@ -40,11 +42,15 @@ class LocalResourceError(ConnectError):
 class BodyRelay(Protocol):
     """Consumes the body of a reply in the socket's callback, which spares a task switch. No method may raise."""
 
+    @property
+    def poller(self) -> SocketPoller:
+        """It reads the socket for the rest of the reply."""
+
     def relay_part(self, part: bytes) -> bytes:
         """Return the end of `part` that is left to the reply's reader."""
 
-    def relay_chunk(self, data: bytes) -> bool:
-        """`data` starts at a chunk's size line. Either consume it, if it is whole chunks but not the last, or none."""
+    def relay_chunks(self, data: bytes) -> bytes:
+        """`data` starts at a chunk's size line. Consume any whole chunks but the last one, and return the rest."""
 
 
 class PendingReply:
@@ -76,10 +82,12 @@ class ClientConnection(asyncio.Protocol):
 
     __slots__ = (
         "__weakref__", "_chunk_relay", "_chunk_state", "_complete_replies", "_connect_task", "_deadline",
-        "_is_keep_alive", "_is_paused", "_new_parts", "_on_close", "_on_reply", "_parser", "_timer", "_timer_time",
-        "_transport", "has_invalid_input", "is_reused", "loop", "on_body", "on_chunk_complete", "on_chunk_header",
-        "relay", "replies",
+        "_is_keep_alive", "_is_paused", "_new_parts", "_on_close", "_on_reply", "_parser", "_stop_polling", "_timer",
+        "_timer_time", "_transport", "has_invalid_input", "is_reused", "loop", "on_body", "on_chunk_complete",
+        "on_chunk_header", "relay", "replies", "socket_transport",
     )  # fmt: skip
+
+    socket_transport: asyncio.Transport  # The one below any TLS. Only `set_poller` needs it.
 
     def __init__(
         self, on_reply: Callable[["ClientConnection"], None], on_close: Callable[["ClientConnection"], object]
@@ -95,6 +103,7 @@ class ClientConnection(asyncio.Protocol):
         self._on_reply, self._on_close = on_reply, on_close
         self._transport: asyncio.Transport | None = None
         self._connect_task: asyncio.Task[None] | None = None
+        self._stop_polling: Callable[[], None] | None = None
         # The parser calls `on_body` for each chunk. A built-in method spares a Python call per event of a stream.
         self._new_parts: list[bytes] = []
         self.on_body = self._new_parts.append
@@ -147,14 +156,25 @@ class ClientConnection(asyncio.Protocol):
     def set_reading(self, is_paused: bool) -> None:
         if is_paused != self._is_paused and self._transport is not None:
             self._is_paused = is_paused
+            self.set_poller(None)
             (self._transport.pause_reading if is_paused else self._transport.resume_reading)()
 
     def set_relay(self, relay: BodyRelay | None) -> None:
         """`relay` gets new input of the first reply's body before that does."""
         self.relay, self._chunk_relay = relay, relay if self._chunk_state else None
 
+    def set_poller(self, poller: SocketPoller | None) -> None:
+        """`poller` reads the socket in place of the event loop, until the reply ends or the reading pauses."""
+        if poller is None:
+            if (stop_polling := self._stop_polling) is not None:
+                self._stop_polling = None
+                stop_polling()
+        elif self._stop_polling is None and not self.socket_transport.is_closing():
+            self._stop_polling = poller.add_transport(self.socket_transport, self.close)
+
     def close(self, error: TransferError | None = None) -> None:
         self._is_keep_alive = False
+        self.set_poller(None)
         self._on_close(self)
         if self._timer is not None:
             self._timer.cancel()
@@ -168,7 +188,7 @@ class ClientConnection(asyncio.Protocol):
             self.replies.popleft().finish(error or TransferError("the connection closed before the end of the reply"))
 
     def data_received(self, data: bytes) -> None:
-        if self._chunk_relay is not None and self._chunk_relay.relay_chunk(data):
+        if self._chunk_relay is not None and not (data := self._chunk_relay.relay_chunks(data)):
             return
         error = None
         try:
@@ -187,6 +207,7 @@ class ClientConnection(asyncio.Protocol):
             self._move_new_parts()
         if complete_replies := self._complete_replies:
             self._complete_replies = []
+            self.set_poller(None)
             for reply in complete_replies:
                 reply.finish(None)
         if error is not None or not self._is_keep_alive:

@@ -42,6 +42,8 @@ class HttpReply(PendingReply):
             waiter, connection = self._wait_for_data(), self._connection
             assert connection is not None
             connection.set_relay(relay)
+            if relay is not None:
+                connection.set_poller(relay.poller)
             try:
                 await waiter
             finally:
@@ -62,6 +64,7 @@ class HttpReply(PendingReply):
         """Stop reading, but let the connection be reused if the body ends within `timeout_seconds`."""
         if self._connection is not None:
             self._connection.set_timeout(timeout_seconds)
+            self._connection.set_poller(None)
             self._connection = None
 
     def close(self) -> None:

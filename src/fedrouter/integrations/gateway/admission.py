@@ -74,10 +74,6 @@ class Admission:
             self._count_start(ticket)
         return ticket
 
-    def has_starts(self) -> bool:
-        """Return whether a request has started in this iteration of the event loop."""
-        return self._start_count > 0
-
     def release_body(self, ticket: Ticket) -> None:
         self._size, ticket.size = self._size - ticket.size, 0
 

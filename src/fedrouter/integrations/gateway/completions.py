@@ -22,7 +22,6 @@ from fedrouter.integrations.gateway.endpoints import Upstream
 from fedrouter.integrations.gateway.errors import encode_error, encode_error_event, encode_overload_reply
 from fedrouter.integrations.gateway.event_stream import EVENT_END, get_event_data
 from fedrouter.integrations.gateway.metrics import GatewayMetrics, Outcome
-from fedrouter.integrations.gateway.pacing import LoopPacer
 from fedrouter.integrations.gateway.permissions import restrict_request
 from fedrouter.integrations.gateway.reloading import ActiveConfig
 from fedrouter.integrations.gateway.requests import HeadFields, ModelRequest, decode_request
@@ -33,7 +32,7 @@ from fedrouter.integrations.gateway.upstream import UpstreamCall, UpstreamError
 from fedrouter.integrations.messages import DecisionReport
 from fedrouter.integrations.routed_request import Attempt, RoutedRequest
 from fedrouter.integrations.rules.answers import Answer, EventKind
-from fedrouter.integrations.rules.apis import TOKEN_COUNT_PATH, Api
+from fedrouter.integrations.rules.apis import RESPONSES_API, TOKEN_COUNT_PATH, Api
 from fedrouter.integrations.rules.call_tags import add_tags
 from fedrouter.integrations.rules.provider_errors import (
     MISSING_ENDPOINT_STATUSES,
@@ -43,7 +42,6 @@ from fedrouter.integrations.rules.provider_errors import (
 )
 from fedrouter.integrations.rules.request_profile import RequestProfile, is_unique_identifier
 from fedrouter.integrations.rules.restrictions import FIELD_NAME, narrow_models
-from fedrouter.integrations.shared_step import has_active_group
 from fedrouter.integrations.text_router import TextRouter
 from fedrouter.integrations.trials import HoldoutRequest, ShadowRequest
 
@@ -112,8 +110,8 @@ class CompletionService:
         # Those that have yet to produce content, and those whose stream is being forwarded.
         self._calls: dict[_Call, None] = {}
         self._streams: dict[_Call, None] = {}
-        self._pacer = LoopPacer(self._streams.__len__, self._has_urgent_work)
         self._deadline_check_time, self._output = 0.0, StreamOutput()
+        self._wait_for_batch = self._output.pacer.wait_for_batch
         self._loop = asyncio.get_running_loop()
         self._is_interrupting = self._was_late = False
         self._watch_calls()
@@ -152,6 +150,8 @@ class CompletionService:
     ) -> bytes:  # fmt: skip
         if ticket.turn is not None:
             await ticket.turn
+        else:
+            await self._wait_for_batch()
         request, body = decode_request(api, fields.header_lines, body), b""
         request = restrict_request(request, fields, grant, self.config)
         if head.path.endswith(_TOKEN_COUNT_SUFFIX):
@@ -203,13 +203,17 @@ class CompletionService:
         call.is_sampled = self.grader is not None and self.grader.is_sampled(call.attempt.decision)
         if not call.is_sampled:
             request.release_body()
+            call.upstream.answer.needs_text = request.api is RESPONSES_API
             self._admission.release_body(ticket)
         header_lines = call.upstream.header_lines + encode_headers(call.attempt.decision.create_headers())
         if request.is_stream:
             exchange.stream.header_lines = header_lines
             await self._forward_stream(call, exchange.stream)
             return b""
-        self._finish_answer(call, Outcome.SUCCESS)
+        try:
+            await self._wait_for_batch()
+        finally:
+            self._finish_answer(call, Outcome.SUCCESS)
         await self._router.flush_records()
         body, decision = call.upstream.body, call.attempt.decision
         if call_ids := call.upstream.answer.call_ids:
@@ -295,7 +299,6 @@ class CompletionService:
             return
         now = self._router.clock.get_time()
         self._router.record_stalls()
-        self._pacer.start_if_needed()
         if now >= self._deadline_check_time:
             self._deadline_check_time = now + _DEADLINE_CHECK_SECONDS_PER_CALL * (len(self._calls) + len(self._streams))
             for call in (*self._calls, *self._streams):
@@ -309,9 +312,6 @@ class CompletionService:
             ]
         for call in stalled_calls[:_MAX_NEW_HEDGE_COUNT]:
             call.is_waiting, call.hedge = False, self._loop.create_task(self._hedge_call(call))
-
-    def _has_urgent_work(self) -> bool:
-        return self._admission.has_starts() or has_active_group()
 
     async def _hedge_call(self, stalled_call: _Call) -> _Call | None:
         call = await self._find_answer(stalled_call.exchange, await self._start_fallback(stalled_call.exchange))
@@ -330,8 +330,9 @@ class CompletionService:
         recorded_count, error_kind, call_ids = None, ErrorKind.PROVIDER, upstream.answer.call_ids
         checked_count, checked_ids, tagged_ids = 0, set[str](), list[str]()
         self._streams[call] = self._calls.pop(call, None)
-        self._router.usage.start_answer(call.attempt.estimate)
         try:
+            await self._wait_for_batch()
+            self._router.usage.start_answer(call.attempt.estimate)
             events[0] = _insert_decision(events[0], decision)
             while True:
                 if recorded_count != len(identifiers):
@@ -345,6 +346,7 @@ class CompletionService:
                 if tagged_ids:
                     events[:] = [add_tags(upstream.answer.api, event, tagged_ids, decision.model) for event in events]
                 if upstream.ending is not None:
+                    await self._wait_for_batch()
                     break
                 if events:
                     stream.write(EVENT_END.join(events) + EVENT_END)

@@ -12,8 +12,8 @@ STREAM_TYPE = b"text/event-stream"
 _LINE_FEED, _CARRIAGE_RETURN = b"\n\r"
 _DATA_FIELD = re.compile(rb"^data: ?(.*)", re.MULTILINE)
 # An event with its blank line, whose data is one line. The second has it as one chunk, after the chunk's size.
-match_plain_event = re.compile(rb"(?:event: [\w.]+\n)?data: (.*)(?<!\r)\n\n").match
-match_event_chunk = re.compile(rb"([0-9a-fA-F]+)\r\n(?:event: [\w.]+\n)?data: (.*)(?<!\r)\n\n\r\n").fullmatch
+match_plain_event = re.compile(rb"(?:event: [\w.]++\n)?+data: (.*+)(?<!\r)\n\n").match
+match_event_chunk = re.compile(rb"([0-9a-fA-F]++)\r\n(?:event: [\w.]++\n)?+data: (.*+)(?<!\r)\n\n\r\n").match
 
 
 class EventBuffer:

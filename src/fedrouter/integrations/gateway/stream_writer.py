@@ -6,6 +6,7 @@ import time
 from fedrouter.http.server.connection import HttpConnection
 from fedrouter.http.server.messages import encode_head
 from fedrouter.integrations.gateway.event_stream import STREAM_TYPE, match_event_chunk, match_plain_event
+from fedrouter.integrations.gateway.pacing import StreamPacer
 from fedrouter.integrations.rules.answers import Answer
 
 # `x-accel-buffering` keeps nginx in front of the gateway from holding events back.
@@ -16,7 +17,7 @@ _KEEP_ALIVE_EVENT = b": keep-alive\n\n"
 
 
 class StreamOutput:
-    """Writes the parts that one iteration of the event loop has relayed in one run.
+    """Writes the parts that one batch of reads has relayed in one run.
 
     The kernel's code then stays in the caches, and a proxy or client on this machine is woken once for all of them.
     """
@@ -24,6 +25,7 @@ class StreamOutput:
     def __init__(self) -> None:
         self.loop = asyncio.get_running_loop()
         self.parts: list[tuple[HttpConnection, bytes]] = []
+        self.pacer = StreamPacer(self.write_parts)
 
     def write_parts(self) -> None:
         parts, self.parts = self.parts, []
@@ -43,7 +45,7 @@ class StreamWriter:
 
     __slots__ = (
         "_is_chunked", "_keep_alive_time", "_output", "answer", "connection", "has_relayed", "has_started",
-        "header_lines",
+        "header_lines", "poller",
     )  # fmt: skip
 
     answer: Answer
@@ -53,6 +55,7 @@ class StreamWriter:
     ) -> None:
         self.connection, self._keep_alive_time = connection, start_time + MAX_HEAD_DELAY_SECONDS
         self._output, self.header_lines, self.has_started, self.has_relayed = output, b"", False, False
+        self.poller = output.pacer
         # HTTP/1.0, which nginx speaks by default, has no chunks. Its body ends when the connection closes,
         # so only a reset can show that it is incomplete.
         self._is_chunked = accepts_chunks
@@ -63,15 +66,20 @@ class StreamWriter:
             self._keep_alive_time = now + 1
             self.write(_KEEP_ALIVE_EVENT)
 
-    def relay_chunk(self, data: bytes) -> bool:
+    def relay_chunks(self, data: bytes) -> bytes:
         """A provider's chunk with one event is also the caller's, so it passes without the HTTP parser or a copy."""
-        if (match := match_event_chunk(data)) is None or not self._is_chunked or self.connection.is_write_paused:
-            return False
-        size_text, event_data = match.groups()
-        if int(size_text, 16) + len(size_text) + 4 != len(data) or not self.answer.read_increment(event_data):
-            return False
-        self._queue_content(data)
-        return True
+        if not self._is_chunked or self.connection.is_write_paused:
+            return data
+        end, size, read_increment = 0, len(data), self.answer.read_increment
+        while end < size and (match := match_event_chunk(data, end)):
+            size_text, event_data = match.groups()
+            chunk_end = end + int(size_text, 16) + len(size_text) + 4
+            if chunk_end != match.end() or not read_increment(event_data):
+                break
+            end = chunk_end
+        if end:
+            self._queue_content(data[:end])
+        return data[end:]
 
     def relay_part(self, part: bytes) -> bytes:
         if self.connection.is_write_paused:

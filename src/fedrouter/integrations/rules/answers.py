@@ -96,7 +96,8 @@ class Answer(msgspec.Struct, eq=False):
 
     `identifiers` are those of its tool calls, of a stored response and of its items, by which a later request refers
     to it. `other_output_size` counts the characters of streamed reasoning and tool arguments. `model` is the name
-    that the reply states. `sequence_number` is that of the latest event of a Responses stream.
+    that the reply states. `sequence_number` is that of the latest event of a Responses stream. Without
+    `needs_text`, the text of further increments is only counted.
     """
 
     api: Api
@@ -110,6 +111,8 @@ class Answer(msgspec.Struct, eq=False):
     has_tool_call: bool = False
     other_output_size: int = 0
     sequence_number: int = -1
+    needs_text: bool = True
+    _omitted_text_size: int = 0
     _has_filter_stop: bool = False
     _other_reply_size: int = 0
 
@@ -119,7 +122,8 @@ class Answer(msgspec.Struct, eq=False):
 
     def get_output_size(self) -> int:
         """Return the characters of text, reasoning and tool arguments. A stream's last event may repeat them."""
-        return sum(map(len, self.text_parts)) + max(self.other_output_size, self._other_reply_size)
+        text_size = sum(map(len, self.text_parts)) + self._omitted_text_size
+        return text_size + max(self.other_output_size, self._other_reply_size)
 
     def read_reply(self, document: object) -> bool:
         """Read a whole reply, and return whether it is an answer."""
@@ -140,6 +144,7 @@ class Answer(msgspec.Struct, eq=False):
             self.identifiers.append(document.get("id"))
             self.usage.read_tool_use(get_objects(entries))
         self.text_parts, self._other_reply_size, self.message_id = [], 0, document.get("id")
+        self._omitted_text_size = 0
         for entry in entries:
             if isinstance(entry, dict):
                 self._other_reply_size += self._read_entry(entry)
@@ -172,8 +177,10 @@ class Answer(msgspec.Struct, eq=False):
             self.other_output_size += len(other_output)
         elif not text:
             return False
-        if text:
+        if text and self.needs_text:
             self.text_parts.append(text)
+        elif text:
+            self._omitted_text_size += len(text)
         return True
 
     def read_event(self, data: bytes) -> EventKind:
@@ -207,7 +214,7 @@ class Answer(msgspec.Struct, eq=False):
             self.call_ids.append(call_id)
 
     def _has_output(self) -> bool:
-        return bool(self.other_output_size or self.has_tool_call or any(self.text_parts))
+        return bool(self.other_output_size or self.has_tool_call or self._omitted_text_size or any(self.text_parts))
 
     def _read_metadata(self, document: dict[str, Any]) -> bool:
         """Return whether all choices have failed without any text, as OpenRouter and DeepSeek can report."""
