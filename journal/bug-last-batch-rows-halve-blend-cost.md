@@ -7,6 +7,7 @@
 **Cause.** Three bills at another level were a new price, although that level had occurred many times.
 
 **Fix.** A level must last three times as long as its second longest earlier run. The longest does not count, because it may be an earlier contract.
+[A later fix](bug-discount-passes-for-batch-job.md) changed those ratios.
 
 **Cost.** Such a firm follows a true cut to the batch price later.
 

@@ -45,6 +45,13 @@ def remove_tokens(log, selection=True):
     return log.replace_columns(**{name: np.where(selection, -1, getattr(log, name)) for name in names})
 
 
+def scale_prices(factor):
+    return [
+        ModelSpec(model.name, input_price=factor * model.input_price, output_price=factor * model.output_price)
+        for model in POOL
+    ]
+
+
 def enter_prices(table, *changes):
     pool = [msgspec.structs.replace(POOL[0], price_changes=changes), *POOL[1:]]
     return RoutingTable(derive_table_data(table.data, pool, version=table.version + 1, parent_digest=""))
@@ -188,10 +195,7 @@ def test_dollars_at_list_prices_keep_one_stated_discount_on_all_models(table, tm
     path = remove_tokens(create_log(10)).write_parquet(tmp_path / "log.parquet")
     lines = [f"{name} = {paid_share}" for name in NAMES if paid_share]
     (tmp_path / "log.toml").write_text("\n".join(["[paid_shares]", *lines]))
-    prices = [
-        ModelSpec(model.name, input_price=model.input_price / 2, output_price=model.output_price / 2) for model in POOL
-    ]
-    blend = create_blend(open_log(path, tmp_path / "log.toml"), table, prices=prices)
+    blend = create_blend(open_log(path, tmp_path / "log.toml"), table, prices=scale_prices(0.5))
     assert get_costs(table.apply_blend(blend), None) == pytest.approx(LIST_COSTS / 2, rel=0.1)
 
 
@@ -348,7 +352,6 @@ def test_long_answers_of_one_model_in_topics_without_tokens_are_no_surcharge():
         assert np.mean(costs, axis=0) == pytest.approx(LIST_COSTS * [1, 1, 1, factor], rel=TOLERANCE)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: it passes for one more batch job")
 def test_lasting_discount_is_a_price_after_two_batch_jobs(table):
     log, indices = create_log(10, models=["a"]), np.arange(1500)
     is_discounted = np.isin(indices // 125, [1, 4]) | (indices >= 1200)
@@ -362,3 +365,37 @@ def test_discount_on_all_models_in_later_dollars_applies_to_a_stated_length(tabl
     later_rows = remove_tokens(later_rows.replace_columns(cost=0.6 * later_rows.cost))
     costs = get_costs(blend_log(table, create_log(10).replace_columns(timestamp=1) + later_rows), 20_000)
     assert costs == pytest.approx(0.6 * LIST_PRICES @ [20_000, 0, 500] / 1e6, rel=TOLERANCE)
+
+
+@pytest.mark.parametrize(
+    ("earlier_share", "later_share", "prompt_factor"), [(1, 0.6, 1), (1, 0.6, 3), (0.6, 1, 1), (0.6, 0.6, 0.2)]
+)
+def test_stated_prices_explain_a_step_in_later_dollars(table, earlier_share, later_share, prompt_factor):
+    rows = create_log(11).replace_columns(timestamp=2)
+    prompt_costs = rows.input_tokens * LIST_PRICES[np.searchsorted(NAMES, rows.model), 0] / 1e6
+    rows = remove_tokens(rows.replace_columns(cost=later_share * (rows.cost + (prompt_factor - 1) * prompt_costs)))
+    log = create_log(10, earlier_share).replace_columns(timestamp=1) + rows
+    blended = blend_log(table, log, prices=scale_prices(later_share))
+    for input_tokens in (20_000, None):
+        expected_costs = later_share * LIST_PRICES @ [input_tokens or 3000 * prompt_factor, 0, 500] / 1e6
+        assert get_costs(blended, input_tokens) == pytest.approx(expected_costs, rel=0.06)
+
+
+def test_unstated_step_in_later_dollars_underprices_neither_a_discount_nor_shorter_requests(table):
+    """A discount of 40% and requests that are 40% shorter give this same log."""
+    later_rows = create_log(11).replace_columns(timestamp=2)
+    later_rows = remove_tokens(later_rows.replace_columns(cost=0.6 * later_rows.cost))
+    blended = blend_log(table, create_log(10).replace_columns(timestamp=1) + later_rows)
+    assert get_costs(blended, None) == pytest.approx(0.6 * LIST_COSTS, rel=0.06)
+    for bills in (0.6 * LIST_PRICES @ [20_000, 0, 500], LIST_PRICES @ [20_000, 0, 300]):
+        assert (get_costs(blended, 20_000) > bills / 1e6).all()
+
+
+@pytest.mark.parametrize("stated_share", [None, 0.5])
+def test_discount_that_is_no_longer_than_earlier_batch_jobs_applies_only_if_stated(table, stated_share):
+    log, indices = create_log(10, models=["a"]), np.arange(1500)
+    log = log.replace_columns(
+        cost=log.cost * np.where(np.isin(indices // 125, [1, 4, 11]), 0.5, 1), timestamp=1 + indices
+    )
+    cost = get_costs(blend_log(table, log, prices=scale_prices(stated_share)[:1] if stated_share else ()))[0]
+    assert cost == pytest.approx(0.5 * LIST_COSTS[0] if stated_share else log.cost.mean(), rel=TOLERANCE)

@@ -144,15 +144,20 @@ def price_rows(table: TableData, usage: Usage, cached_shares: Floats) -> PricedR
     return PricedRows(rows, groups[rows], prices[rows], np.array(group_models))
 
 
-def follow_later_prompts(usage: Usage, priced: PricedRows, cached_shares: Floats) -> tuple[Usage, float]:
+def follow_later_prompts(
+    usage: Usage, priced: PricedRows, cached_shares: Floats, stated_prices: Floats
+) -> tuple[Usage, float]:
     """Return `usage` with a factor on the prompts of the rows after the last count, and that factor.
 
-    A step that their dollars show on every model is a change in the requests, and not in all prices.
+    A step that their dollars show on every model is a change in the requests, as far as `stated_prices` [M, 3] do not
+    explain it. Those are 0 for a model without any.
     """
     is_counted = usage.counts[0] > 0
     is_later = (usage.times_ms > usage.times_ms.max(initial=0, where=is_counted)) & (usage.counts[1] == 0)
-    rows, costs = priced.rows, usage.compute_amounts(cached_shares)[priced.rows] * priced.prices
-    columns = np.ones(len(rows)), usage.bills[rows], sum_in_order(costs), costs[:, 0] + costs[:, 1]
+    rows, amounts = priced.rows, usage.compute_amounts(cached_shares)[priced.rows]
+    columns = [np.ones(len(rows)), usage.bills[rows]]
+    for costs in (amounts * priced.prices, amounts * stated_prices[usage.models[rows]]):
+        columns += [sum_in_order(costs), costs[:, 0] + costs[:, 1]]
     earlier, later = (
         np.array([np.bincount(usage.models[rows], column * mask[rows]) for column in columns])
         for mask in (is_counted, is_later)
@@ -160,9 +165,12 @@ def follow_later_prompts(usage: Usage, priced: PricedRows, cached_shares: Floats
     is_compared = (earlier[0] >= MIN_BILL_COUNT) & (later[0] >= _MIN_LATER_BILL_COUNT) & (later[3] > 0)
     earlier, later = earlier[:, is_compared], later[:, is_compared]
     steps = later[1] / later[2] * earlier[2] / earlier[1]
+    is_stated = (later[5] > 0) & (np.maximum(steps, 1 / steps) > _MIN_LENGTH_STEP)
+    totals, prompt_totals = np.where(is_stated, later[4:], later[2:4])
+    steps = np.where(is_stated, later[1] / totals, steps)
     if len(steps) < 2 or not (steps.min() > _MIN_LENGTH_STEP or steps.max() < 1 / _MIN_LENGTH_STEP):
         return usage, 1.0
-    factor = max(1 + float(np.median((steps - 1) * later[2] / later[3])), _MIN_PROMPT_FACTOR)
+    factor = max(1 + float(np.median((steps - 1) * totals / prompt_totals)), _MIN_PROMPT_FACTOR)
     return usage._replace(table_counts=usage.table_counts * np.where([is_later, 0 * is_later], factor, 1)), factor
 
 

@@ -28,7 +28,7 @@ PRIOR_DEVIATIONS = np.array([0.5, 0.02])
 _STEP_DEVIATIONS, _RUN_DEVIATIONS = np.array([0.1, 0.005]), np.array([0.03, 0.005])
 # Of a log level before the fit, which has yet to find the firm's lengths and its use of the cache.
 _LEVEL_VARIANCE = 0.2**2
-_MIN_STANDARD_SCORE, _MAX_STEP_COUNT = 5.0, 8
+_MIN_STANDARD_SCORE, _MAX_STEP_COUNT, _RUN_LENGTH_RATIO = 5.0, 8, 2
 # Negative log prior odds: of bills at another price than that of their time, and of a new contract.
 _MISDATING_LOSS, _CONTRACT_LOSS = 2.5, 5.5
 
@@ -193,8 +193,9 @@ def _find_step(times_ms: Array, levels: Floats, weights: Floats, is_counted: Arr
     is_moved = (levels - before[1, best] / before[0, best]) / steps[best] > 0.5
     moved_support = _sum_support(is_counted[index:][is_moved[index:]]).max(initial=0)
     # Nor is a level that recurs, such as that of batch calls, until it lasts far longer than it used to.
-    run_lengths = np.diff(np.flatnonzero(np.r_[True, ~is_moved[:index], True])) - 1
-    is_lasting = len(levels) - index >= MIN_BILL_COUNT * np.sort(run_lengths)[-2:][0]
+    # The longest earlier run may be a contract, so the second longest limits it.
+    second_length, max_length = np.sort(np.diff(np.flatnonzero(np.r_[True, True, ~is_moved[:index], True])) - 1)[-2:]
+    is_lasting = len(levels) - index >= _RUN_LENGTH_RATIO * min(max_length, _RUN_LENGTH_RATIO * second_length)
     return index if is_lasting and moved_support >= max(MIN_BILL_COUNT, (support[-1] - support[index - 1]) / 2) else 0
 
 

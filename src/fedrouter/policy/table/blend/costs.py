@@ -60,14 +60,16 @@ def correct_costs(table: TableData, rows: Predictions, details: RowDetails, pric
 
     cached_shares, shares = complete_shares(0)
     priced = price_rows(table, usage, shares)
-    usage, prompt_factor = follow_later_prompts(usage, priced, shares)
+    has_own_price = np.isin([model.name for model in pool], [model.name for model in prices])
+    stated_prices = _list_stated_prices(table, prices, has_own_price)
+    usage, prompt_factor = follow_later_prompts(usage, priced, shares, stated_prices)
     if prompt_factor != 1:
         priced = price_rows(table, usage, shares)
-    has_own_price = np.isin([model.name for model in pool], [model.name for model in prices])
-    (factors, loss), free_fit = _fit_usage(table, usage, priced, shares, prices, has_own_price)
+    (factors, loss), free_fit = _fit_usage(table, usage, priced, shares, stated_prices, has_own_price)
     if abs(step := _infer_cache_step(table, usage, priced, shares, is_stated, free_fit.factors)) > _MIN_CACHE_STEP:
         inferred_shares, shares = complete_shares(step)
-        if (fit := _fit_usage(table, usage, priced, shares, prices, has_own_price)[0]).loss + _CACHE_LOSS < loss:
+        fit = _fit_usage(table, usage, priced, shares, stated_prices, has_own_price)[0]
+        if fit.loss + _CACHE_LOSS < loss:
             factors, cached_shares = fit.factors, inferred_shares
 
     prompt_length, answer_length, unlisted_price, input_prices, paid_shares, verbosities = factors[: len(pool)].T
@@ -97,15 +99,24 @@ def _find_unlisted_models(table: TableData) -> Array:
     return np.array([model.input_price is None for model in table.header.models])
 
 
+def _list_stated_prices(table: TableData, prices: Sequence[ModelSpec], has_own_price: Array) -> Floats:
+    """Return `prices` [M, 3] per unit of `Bills.amounts`, and 0 for the other models."""
+    unit_prices = np.zeros((len(has_own_price), 3))
+    if has_own_price.any():
+        own_pool = apply_prices(table, prices).header.models
+        for index in np.flatnonzero(has_own_price).tolist():
+            unit_prices[index] = get_unit_prices(own_pool[index], float(table.arrays.input_token_costs[index]))
+    return unit_prices
+
+
 def _fit_usage(
-    table: TableData, usage: Usage, priced: PricedRows, cached_shares: Floats, prices: Sequence[ModelSpec],
+    table: TableData, usage: Usage, priced: PricedRows, cached_shares: Floats, stated_prices: Floats,
     has_own_price: Array,
 ) -> tuple[Fit, Fit]:  # fmt: skip
     """Return the best fit, and the one that starts from free input prices."""
     models, price_options = priced.group_models, [priced.prices]
     if (is_stated := has_own_price[usage.models[priced.rows]]).any():
-        own_pool, token_costs = apply_prices(table, prices).header.models, table.arrays.input_token_costs.tolist()
-        own_prices = np.array(list(map(get_unit_prices, own_pool, token_costs)))[usage.models[priced.rows]]
+        own_prices = stated_prices[usage.models[priced.rows]]
         is_stated &= sum_in_order(usage.compute_amounts(cached_shares)[priced.rows] * own_prices) > 0
         price_options.append(np.where(is_stated[:, None], own_prices, priced.prices))
     has_prompts = bool(usage.counts[0].any())
