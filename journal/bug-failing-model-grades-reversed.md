@@ -12,6 +12,6 @@ inverted grader.
 the evidence holds without the most graded model was considered and not built: it moves the error to two failing models, and nothing in the rows tells those from an inverted grader.
 
 **Cost.** A firm whose grader really is inverted, and who ignores the warning, now routes by those grades. Five tests that expected such a log to change no choice now expect the warning.
-The builder still reverses such a firm's upload, which protects the others.
+[A later fix](bug-inverted-grader-is-followed.md) refuses such scores if three models show them. The builder still reverses such a firm's upload, which protects the others.
 
 **Test.** `test_only_routed_model_whose_grades_mirror_the_table_is_avoided`, of whose 24 cases 18 failed before.

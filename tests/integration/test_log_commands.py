@@ -129,7 +129,7 @@ def test_running_command_does_not_undo_an_erasure(hosted_federation, tmp_path, c
 
 
 @pytest.mark.parametrize("fault", ["inverted_feedback", "constant_feedback", "constant_log"])
-def test_faulty_grader_of_one_part_of_the_log_is_reported_and_placeholders_move_no_choice(tmp_path, fault):
+def test_faulty_grader_of_one_part_of_the_log_does_not_move_the_blended_choice(tmp_path, fault):
     rng, models = np.random.default_rng(0), np.arange(6000) % 3
     columns = {
         "embedding": list(rng.normal(size=(6000, 16)).astype(np.float32)),
@@ -152,13 +152,17 @@ def test_faulty_grader_of_one_part_of_the_log_is_reported_and_placeholders_move_
         is_faulty = ~is_feedback if fault == "constant_log" else is_feedback
         frame["quality"] = frame.quality.mask(is_faulty, 1 - frame.quality if fault == "inverted_feedback" else 0.9)
         frame.assign(table_version=version * is_feedback).to_parquet(log_path, index=False)
-        result = run_command("client", "blend", log_path, *options, "--output", blend_path)
+        if fault == "inverted_feedback":
+            # The second command reads the stored sample. Neither may replace the blend of the first log.
+            frame[:1500].to_parquet(first_path := tmp_path / "first.parquet", index=False)
+            run_command("client", "blend", first_path, *options, "--output", blend_path)
+            for _ in range(2):
+                result = run_command("client", "blend", log_path, *options, "--output", blend_path, expected_status=1)
+        else:
+            result = run_command("client", "blend", log_path, *options, "--output", blend_path)
         with fedrouter.Router(
             tmp_path / "firm.json", data_directory=tmp_path / "node", blend_path=blend_path
         ) as router:
             chosen_models = {router.route(row, cost_weight=15.0).model for row in frame.embedding[:50]}
-    # Nothing tells an inverted grader from models that fail for this firm, so the blend believes it.
-    assert (chosen_models == {"large"}) == (fault != "inverted_feedback")
-    assert (
-        "row_count=4500 rows with a table_version" if fault == "inverted_feedback" else "placeholders"
-    ) in result.stderr
+    assert chosen_models == {"large"}
+    assert ("rows with a table_version" if fault == "inverted_feedback" else "placeholders") in result.stderr

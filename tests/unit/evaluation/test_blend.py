@@ -97,6 +97,11 @@ def test_untried_model_follows_the_model_that_similar_firms_rate_alike(blend_tab
     assert_allclose(get_shifts(blend_table(rows, data)), 0.5 * pattern, atol=0.12)
 
 
+def test_inverted_grader_is_refused(blend_table):
+    with pytest.raises(InvalidInputError, match="reverse score_range"):
+        blend_table(create_rows().eval("quality = 1 - quality"))
+
+
 def test_rows_from_before_a_model_changed_do_not_undo_the_change(blend_table):
     change = ModelChange(model="a", metric="quality", since_version=7, detected_version=8, size=-0.2, query_share=1)
     old_rows, new_rows = create_rows([1, 0, 0]).assign(table_version=6), create_rows(seed=1).assign(table_version=7)

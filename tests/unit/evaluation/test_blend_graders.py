@@ -1,4 +1,4 @@
-"""A firm's scores are believed, except placeholders. The client warns of those that seem inverted."""
+"""A firm's scores are believed, except placeholders. The client refuses those that seem inverted on three models."""
 
 import numpy as np
 import pandas as pd
@@ -8,11 +8,13 @@ from scipy.special import logit
 
 from fedrouter import RoutingTable, create_blend
 from fedrouter.client.logs import open_log
+from fedrouter.errors import InvalidInputError
 from fedrouter.policy.table.blend import Blend, apply_blend
 from fedrouter.policy.table.reference import compute_estimates
 from tests.support.samples import change_table, create_table_data
 
 KNOWN_ISSUE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="faulty scores pass for a preference")
+LOG_REFUSAL = "estimates; if the grader of the rows without a table_version .* reverse score_range; if the scores are"
 QUALITY = np.array([0.55, 0.65, 0.74, 0.83])
 TABLE = change_table(
     create_table_data(models=tuple("abcd"), dimension=16),
@@ -47,9 +49,9 @@ def compute_shifts(blend):
 
 
 @pytest.mark.parametrize("seed", range(3))
-def test_small_inverted_log_is_reported_and_once_declared_causes_no_preference(blend_rows, caplog, tmp_path, seed):
-    blend_rows(create_rows(1000, seed, is_binary=True).eval("quality = 1 - quality"))
-    assert "row_count=1000 rows without a table_version" in caplog.text and "reverse score_range" in caplog.text
+def test_small_inverted_log_is_refused_and_once_declared_causes_no_preference(blend_rows, tmp_path, seed):
+    with pytest.raises(InvalidInputError, match=LOG_REFUSAL):
+        blend_rows(create_rows(1000, seed, is_binary=True).eval("quality = 1 - quality"))
     (tmp_path / "log.toml").write_text("score_range = [1, 0]")
     blend = create_blend(open_log(tmp_path / "log.parquet", tmp_path / "log.toml"), RoutingTable(TABLE))
     assert_allclose(compute_shifts(blend), 0, atol=0.05)
@@ -85,22 +87,41 @@ def test_faulty_feedback_beside_a_real_log_causes_no_preference(blend_rows, expr
     assert_allclose(compute_shifts(blend), 0, atol=0.05)
 
 
-def test_inverted_feedback_beside_a_real_log_is_reported(blend_rows, caplog):
-    blend_rows(create_rows(2000), create_rows(4000, seed=1).assign(table_version=7).eval("quality = 1 - quality"))
-    assert "row_count=4000 rows with a table_version" in caplog.text and "reverse score_range" not in caplog.text
+def test_inverted_feedback_beside_a_real_log_is_refused(blend_rows):
+    with pytest.raises(InvalidInputError, match="rows with a table_version") as error:
+        blend_rows(create_rows(2000), create_rows(4000, seed=1).assign(table_version=7).eval("quality = 1 - quality"))
+    assert "reverse score_range" not in str(error.value)
 
 
-def test_inverted_log_beside_real_feedback_is_reported(blend_rows, caplog):
+def test_inverted_log_beside_real_feedback_is_refused(blend_rows):
     log, feedback = create_rows(4000).eval("quality = 1 - quality"), create_rows(400, seed=1).assign(table_version=7)
-    blend_rows(log, feedback)
+    with pytest.raises(InvalidInputError, match=LOG_REFUSAL):
+        blend_rows(log, feedback)
+
+
+def test_little_feedback_of_the_same_inverted_grader_is_refused_with_the_log(blend_rows):
+    log, feedback = create_rows(1000, is_binary=True), create_rows(200, seed=1).query("model == 'd'")
+    with pytest.raises(InvalidInputError, match=r"rows without a table_version .* rows with a table_version"):
+        blend_rows(*(rows.eval("quality = 1 - quality") for rows in (log, feedback.assign(table_version=7))))
+
+
+@pytest.mark.parametrize("is_configured", [True, False])
+def test_trusted_scores_that_seem_inverted_are_followed_with_a_warning(tmp_path, caplog, is_configured):
+    create_rows(4000).eval("quality = 1 - quality").to_parquet(tmp_path / "log.parquet")
+    (tmp_path / "log.toml").write_text(f"trusts_scores = {str(is_configured).lower()}")
+    source = open_log(tmp_path / "log.parquet", tmp_path / "log.toml")
+    blend = create_blend(source, RoutingTable(TABLE), trusts_scores=not is_configured)
+    assert (np.diff(logit(QUALITY) + compute_shifts(blend)) < 0).all()
     assert "row_count=4000 rows without a table_version" in caplog.text
 
 
-def test_little_feedback_of_the_same_inverted_grader_is_reported_with_the_log(blend_rows, caplog):
-    log, feedback = create_rows(1000, is_binary=True), create_rows(200, seed=1).query("model == 'd'")
-    parts = (rows.eval("quality = 1 - quality") for rows in (log, feedback.assign(table_version=7)))
-    blend_rows(*parts)
-    assert "row_count=1000 rows without a" in caplog.text and "row_count=50 rows with a" in caplog.text
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("other_row_count", [12, 120, 1200])
+def test_two_routed_models_that_fail_beside_explored_ones_are_not_refused(blend_rows, seed, other_row_count):
+    rows = create_rows(4000, seed, is_binary=True).query(f"model >= 'c' or index < {other_row_count}")
+    rows["quality"] = rows.quality.where(rows.model < "c", 1 - rows.quality)
+    blend = blend_rows(create_rows(2000, seed + 9).query("model < 'c'"), rows.assign(table_version=7))
+    assert np.argmax(logit(QUALITY) + compute_shifts(blend)) == 1
 
 
 @pytest.mark.parametrize("failing_models", [["d"], ["c", "d"]])

@@ -19,23 +19,40 @@ from fedrouter.formats.files import PathLike
 from fedrouter.formats.table import TableData
 from fedrouter.numerics.arrays import Array
 from fedrouter.policy.table.blend import Blend, BlendHeader, RowDetails, select_grades
-from fedrouter.policy.table.blend.posterior import compute_prior, find_inverted_rows, fit_posterior
+from fedrouter.policy.table.blend.posterior import (
+    compute_prior,
+    count_inverted_models,
+    find_inverted_rows,
+    fit_posterior,
+)
 from fedrouter.policy.table.blend.predictions import predict_rows
 from fedrouter.policy.table.blend.stated_prices import apply_prices
 from fedrouter.policy.table.routing_table import RoutingTable
 
 logger = logging.getLogger(__name__)
 
+# A sample's first rows have equally many of each model and source, and this many show an inverted grader.
+_CHECKED_ROW_COUNT = 4096
+# One or two models that fail for a firm can have the opposite of the table's estimates by chance.
+_MIN_INVERTED_MODEL_COUNT = 3
+# Whether the rows are routed, how a message names them, and the remedy for their inverted grader.
+_SOURCES = (
+    (False, "without", "reverse score_range"),
+    (True, "with", "correct it, and delete its feedback, to which score_range does not apply"),
+)
+
 
 def create_blend(
     log: PathLike | LogSource, table: RoutingTable, max_row_count: int = BLEND_ROW_COUNT, *,
     prices: Iterable[ModelSpec] = (), embedder: str | None = None, cost_weight: float | None = None,
+    trusts_scores: bool = False,
 ) -> Blend:  # fmt: skip
     """Sample a firm's log for `RoutingTable.apply_blend`. The result also applies to later tables.
 
     `prices` states what the firm pays for the models for which that is not the list price.
     `embedder` embeds a text log if the table names no embedder, as in `summarize_log`.
     `cost_weight` is that of most of the firm's requests. Margins and calibration otherwise allow for 3 to 30.
+    Scores that seem inverted on three models are refused, unless this call or the log config has `trusts_scores`.
     """
     check_type("table", table, RoutingTable)
     source = open_log(log) if isinstance(log, str | os.PathLike) else log
@@ -55,6 +72,8 @@ def create_blend(
     blend = Blend(header, queries, models, quality, costs, RowDetails(*details), label_sets=label_sets)
     paid_shares = source.get_paid_shares() if isinstance(source, DescribedLogSource) else {}
     blend = replace(blend, costs=_compute_bills(table.data, blend, is_listed, paid_shares))
+    if not (trusts_scores or (isinstance(source, FileLog) and source.config.trusts_scores)):
+        _check_score_direction(table.data, blend.select_rows(np.arange(min(len(quality), _CHECKED_ROW_COUNT))))
     if sample.has_new_rows:
         _warn_of_faulty_scores(table, blend)
     return blend
@@ -76,14 +95,29 @@ def _compute_bills(table: TableData, blend: Blend, is_listed: Array, paid_shares
     return bills
 
 
+def _check_score_direction(table: TableData, blend: Blend) -> None:
+    """Refuse scores that seem inverted: following them and ignoring them can each send all traffic to a poor model."""
+    _, grades = select_grades(table, blend, predict_rows(table, blend))
+    if count_inverted_models(grades, np.ones_like(grades.is_routed)) < _MIN_INVERTED_MODEL_COUNT:
+        return
+    is_inverted = find_inverted_rows(compute_prior(table), grades)
+    if (model_count := count_inverted_models(grades, is_inverted)) >= _MIN_INVERTED_MODEL_COUNT:
+        remedies = "; ".join(
+            f"if the grader of the rows {source} a table_version gives good answers low scores, {advice}"
+            for is_routed, source, advice in _SOURCES
+            if (is_inverted & (grades.is_routed == is_routed)).any()
+        )
+        raise InvalidInputError(
+            f"no blend was created, because the scores of model_count={model_count} models are the opposite of the "
+            f"table's estimates; {remedies}; if the scores are right, set trusts_scores = true in the log config"
+        )
+
+
 def _warn_of_faulty_scores(table: RoutingTable, blend: Blend) -> None:
     _, grades = select_grades(table.data, blend, predict_rows(table.data, blend))
     posterior = fit_posterior(prior := compute_prior(table.data), grades)
     is_inverted = find_inverted_rows(prior, grades)
-    for is_routed, source, advice in (
-        (False, "without", "reverse score_range"),
-        (True, "with", "correct it, and delete its feedback, to which score_range does not apply"),
-    ):
+    for is_routed, source, advice in _SOURCES:
         if count := np.count_nonzero(is_inverted & (grades.is_routed == is_routed)):
             logger.warning(
                 "the blend follows row_count=%d rows %s a table_version that are the opposite of the table's "

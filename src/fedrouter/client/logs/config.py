@@ -83,6 +83,7 @@ class LogConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only
     row_identity: RowIdentity | None = None
     score_range: tuple[float, float] = (0.0, 1.0)
     placeholder_scores: tuple[float, ...] = ()
+    trusts_scores: bool = False
     cost_factor: Annotated[float, msgspec.Meta(ge=1e-12, le=1e6)] = 1.0
     timestamp_format: str | None = None
     encoding: str = "utf-8"

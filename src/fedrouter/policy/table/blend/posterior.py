@@ -125,20 +125,35 @@ def fit_posterior(prior: Prior, grades: Grades) -> Posterior:
 
 def find_inverted_rows(prior: Prior, grades: Grades) -> NDArray[np.bool_]:
     """Return the rows of the sources that fit far better when reversed. Models that fail look the same."""
+    inverted_rows, sources = np.zeros_like(grades.is_routed), _list_sources(grades)
+    selections = [
+        rows
+        for rows in [np.ones_like(grades.is_routed), *sources][: 2 * len(sources) - 1]
+        if _compute_covariance(grades.scores[rows], grades.predicted_quality[rows]) < 0
+    ]
+    if not selections:
+        return inverted_rows
     tried, columns = np.unique(grades.models, return_inverse=True)
     precision, grades = invert_blockwise(prior.covariance[np.ix_(tried, tried)]), grades._replace(models=columns)
     *_, log_likelihood, norms = _fit_grades(precision, prior.leniency_variance, grades)
-    tail_indices, sources = _DEGREES_OF_FREEDOM + np.array([len(tried), 1]), _list_sources(grades)
-    inverted_rows = np.zeros_like(grades.is_routed)
+    tail_indices = _DEGREES_OF_FREEDOM + np.array([len(tried), 1])
     max_density = log_likelihood - math.fsum(tail_indices * [math.log1p(x / _DEGREES_OF_FREEDOM) for x in norms]) / 2
-    for is_inverted in [np.ones_like(grades.is_routed), *sources][: 2 * len(sources) - 1]:
-        if _compute_covariance(grades.scores[is_inverted], grades.predicted_quality[is_inverted]) < 0:
-            scores = np.where(is_inverted, 1 - grades.scores, grades.scores)
-            candidate = _fit_grades(precision, prior.leniency_variance, grades._replace(scores=scores))
-            # This hypothesis has normal priors: the firm must otherwise look ordinary.
-            if (density := candidate.log_likelihood - sum(candidate.norms) / 2 - _INVERSION_PENALTY) > max_density:
-                inverted_rows, max_density = is_inverted, density
+    for is_inverted in selections:
+        scores = np.where(is_inverted, 1 - grades.scores, grades.scores)
+        candidate = _fit_grades(precision, prior.leniency_variance, grades._replace(scores=scores))
+        # This hypothesis has normal priors: the firm must otherwise look ordinary.
+        if (density := candidate.log_likelihood - sum(candidate.norms) / 2 - _INVERSION_PENALTY) > max_density:
+            inverted_rows, max_density = is_inverted, density
     return inverted_rows
+
+
+def count_inverted_models(grades: Grades, is_selected: NDArray[np.bool_]) -> int:
+    """Count the models whose selected rows of one source are significantly nearer to the table's when reversed."""
+    keys = (2 * grades.models + grades.is_routed)[is_selected]
+    # Reversing a score lowers its squared error by 4 times this.
+    gains = ((0.5 - grades.scores) * (grades.predicted_quality - 0.5))[is_selected]
+    is_inverted = np.bincount(keys, gains) > CRITICAL_SCORE * np.sqrt(np.bincount(keys, gains * gains))
+    return len(np.unique(np.flatnonzero(is_inverted) // 2))
 
 
 def shift_quality(quality: Floats, shifts: Floats) -> Floats:
