@@ -87,6 +87,17 @@ def test_backdated_price_is_bounded_if_a_round_follows_the_lost_rounds(driver, o
     check_cost_bound(restored, 0.01, 2)
 
 
+def test_table_from_before_a_lost_round_does_not_limit_a_backdated_price(driver, open_driver, tmp_path):
+    publish_costs(driver, 0.005)
+    back_up_coordinator(driver.directory, tmp_path / "backup")
+    publish_costs(driver, 0.01, manifest_digest="first")
+    new_price = api.NewPrice("a", 2, driver.now_ms)
+    driver.now_ms += HOUR_MS
+    publish_costs(driver, 0.01, manifest_digest="second")
+    confirm_late_price(restored := restore_with_latest_table(driver, open_driver, tmp_path), new_price)
+    assert read_cost(restored) == pytest.approx(0.02, rel=1e-3)
+
+
 def test_backdated_prices_that_no_upload_shows_keep_the_growth_of_requests(driver):
     publish_costs(driver, 0.01)
     publish_costs_and_backdate_prices(driver, 0.01, costs=[0.01, 0.004, 0.004], typical_input_tokens=2000)

@@ -16,7 +16,7 @@ def test_late_prices_give_an_upper_bound_and_then_the_true_costs(seed, tmp_path)
     bounds, ratios = federation.run_history(1)
     for name, bound in zip(LIST_PRICES, bounds, strict=False):
         factor = price_ratios[name][0] if name in federation.refused_models else 1
-        assert 0.95 < bound < 1.05 * max(factor, 1 / factor)
+        assert 0.95 < bound < 1.05 * (max(factor, 1 / factor) if len(price_ratios) == history.model_count else 1)
     # A sequential table keeps a level that is within three standard errors of the round's.
     assert ratios == pytest.approx(1, rel=0.1 if history.log_kind == "sequential" else 0.05)
 

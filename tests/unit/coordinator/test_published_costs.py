@@ -30,7 +30,7 @@ def compute_cost(prices, input_tokens=INPUT_TOKENS):
     return (input_tokens * prices[0] + OUTPUT_TOKENS * prices[1]) / 1e6
 
 
-def publish_costs(driver, cost_of_a, round_id=None, **changes):
+def publish_costs(driver, cost_of_a, round_id=None, other_answer_factor=1, **changes):
     """Publish what a builder finds if `a` costs `cost_of_a` in the uploads, and `b` and `c` have the prices 1/4."""
     round_id = round_id or driver.seal_full_round()
     models = driver.run(builds.read_build_input, round_id).models
@@ -38,7 +38,7 @@ def publish_costs(driver, cost_of_a, round_id=None, **changes):
     data = change_table(
         create_table_data(),
         models=models,
-        costs=[max(cost_of_a - INPUT_TOKENS * token_cost, 0), *[compute_cost((0, 4))] * 2],
+        costs=[max(cost_of_a - INPUT_TOKENS * token_cost, 0), *[other_answer_factor * compute_cost((0, 4))] * 2],
         input_token_costs=[token_cost, 1e-6, 1e-6],
         typical_input_tokens=INPUT_TOKENS,
         has_assumed_split=[not models[0].input_price, 0, 0],
@@ -188,9 +188,11 @@ def test_first_list_prices_apply_to_prompts_and_keep_the_typical_cost(driver):
 @pytest.mark.parametrize("factor", [0.2, 5])
 @pytest.mark.parametrize("new_row_share", [0, 0.9])
 @pytest.mark.parametrize(("has_list_prices", "is_round_unfinished"), [(True, False), (False, False), (True, True)])
+@pytest.mark.parametrize("other_answer_factor", [1, 10])
 def test_backdated_price_is_bounded_until_the_next_round(
-    driver, factor, new_row_share, has_list_prices, is_round_unfinished
+    driver, factor, new_row_share, has_list_prices, is_round_unfinished, other_answer_factor
 ):
+    """The cost is exact, unless the other models' costs have grown so much that the requests may explain any."""
     old_cost = compute_cost((10, 40))
     if has_list_prices:
         set_prices(driver, "a", (10, 40))
@@ -200,17 +202,29 @@ def test_backdated_price_is_bounded_until_the_next_round(
     round_id, logged_cost = driver.seal_full_round(), old_cost * (1 - new_row_share + new_row_share * factor)
     # The builder prices a prompt at no less than its list price.
     table_cost = max(logged_cost, has_list_prices * compute_cost((10, 0)))
+    expected_cost = factor * old_cost if other_answer_factor == 1 else max(factor, 1) * table_cost
     if not is_round_unfinished:
-        publish_costs(driver, logged_cost, round_id)
+        publish_costs(driver, logged_cost, round_id, other_answer_factor)
     confirm_late_price(driver, new_price)
     if is_round_unfinished:
-        publish_costs(driver, logged_cost, round_id)
+        publish_costs(driver, logged_cost, round_id, other_answer_factor)
     for _ in range(2):
         check_cost_bound(driver, factor * old_cost, factor)
-        assert read_cost(driver) == pytest.approx(max(factor, 1) * table_cost, rel=1e-3)
+        assert read_cost(driver) == pytest.approx(expected_cost, rel=1e-3)
         driver.run(price_review.set_price, new_price)
     publish_costs(driver, 1.5 * old_cost)
     assert read_cost(driver) == pytest.approx(1.5 * factor * old_cost, rel=1e-3)
+
+
+@pytest.mark.parametrize("database_url", [None], ids=["sqlite"])
+@pytest.mark.parametrize(("factor", "logged_cost", "expected_cost"), [(3, 0.06, 0.06), (0.5, 0.02, 0.01)])
+def test_backdated_price_keeps_a_growth_of_its_model_that_no_price_explains(driver, factor, logged_cost, expected_cost):
+    publish_costs(driver, 0.01)
+    new_price = api.NewPrice("a", factor, driver.now_ms)
+    driver.now_ms += HOUR_MS
+    publish_costs(driver, logged_cost)
+    confirm_late_price(driver, new_price)
+    assert read_cost(driver) == pytest.approx(expected_cost, rel=1e-3)
 
 
 def test_ordinary_price_change_in_an_open_round_applies_to_a_model_with_long_answers(driver):

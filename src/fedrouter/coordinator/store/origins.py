@@ -28,6 +28,11 @@ def find_first_version(transaction: Transaction, origin: TableOrigin) -> int:
     return int(transaction.execute(query).scalar_one())
 
 
+def find_version_after(transaction: Transaction, time_ms: int) -> int | None:
+    """Return the earliest stored table whose round was sealed after `time_ms`."""
+    return transaction.execute(select(func.min(_origins.version)).where(_origins.sealed_ms > time_ms)).scalar()
+
+
 def find_latest_estimates(transaction: Transaction) -> int | None:
     """Return the table with the estimates that a round or the operator put in force last.
 

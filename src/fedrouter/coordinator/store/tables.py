@@ -1,8 +1,7 @@
 """Published tables, and the changes of the model pool that publish one without a round."""
 
 import math
-import operator
-from collections.abc import Sequence
+from collections.abc import Mapping
 from contextlib import suppress
 from itertools import compress
 
@@ -10,10 +9,17 @@ import msgspec
 from sqlalchemy import func, insert, select
 
 from fedrouter.coordinator.commands import Federation, apply_command, list_effective_commands
+from fedrouter.coordinator.late_prices import (
+    LatePrice,
+    compute_max_scale,
+    find_late_prices,
+    get_typical_costs,
+    list_dollar_models,
+)
 from fedrouter.coordinator.prices import change_price, compute_ratio_range, list_price_corrections
 from fedrouter.coordinator.store.change_log import IS_PUBLIC, log_commands, read_changes
 from fedrouter.coordinator.store.members import list_removed_firms
-from fedrouter.coordinator.store.origins import find_first_version, insert_origin, read_origin
+from fedrouter.coordinator.store.origins import find_first_version, find_version_after, insert_origin, read_origin
 from fedrouter.coordinator.store.rounds import (
     RoundRow,
     find_round,
@@ -148,24 +154,17 @@ def _list_published_spaces(transaction: Transaction, next_version: int) -> list[
 def _bound_backdated_costs(
     transaction: Transaction, source: TableData, origin: TableOrigin, is_build: bool
 ) -> TableData:
-    """Give each model whose uploaded dollars did not know of a price the highest cost that they allow.
+    """Give each model whose uploaded dollars did not know of a price the highest plausible cost.
 
     Only the clients know how many rows paid that price. Their next uploads allow for it. See journal/late-prices.md.
     """
-
-    def compute_scales(known_prices: Sequence[tuple[ModelSpec, int]], pool: Sequence[ModelSpec]) -> list[float]:
-        models, scales = {model.name: model for model in pool}, dict.fromkeys(_list_dollar_models(source), 1.0)
-        for old, replaced_ms in known_prices:
-            if old.name in scales and old.name in models:
-                min_ratio = compute_ratio_range(old, models[old.name], min(replaced_ms, origin.sealed_ms))[0]
-                scales[old.name] = max(scales[old.name], 1 / min_ratio)
-        return [scales.get(model.name, 1.0) for model in source.header.models]
-
     pool, old_pool = transaction.state.models, source.header.models
     if is_build:
-        known_prices = _read_replaced_prices(transaction, origin)
+        replaced_prices = _read_replaced_prices(transaction, origin)
+        known_prices = [(model, min(replaced_ms, origin.sealed_ms)) for model, replaced_ms in replaced_prices]
         source = raise_free_costs(source, [model for model, _ in known_prices])
-        return scale_costs(source, compute_scales(known_prices, pool))
+        scales = _compute_cost_scales(transaction, source, find_late_prices(source, known_prices, pool))
+        return scale_costs(source, [scales.get(model.name, 1.0) for model in old_pool])
     models = {model.name: model for model in pool}
     # The seal precedes this transaction, whatever the clock said then.
     sealed_ms = min(origin.sealed_ms, transaction.now_ms)
@@ -174,20 +173,38 @@ def _bound_backdated_costs(
     # Each scale refers to the build's first table, so an entry that was corrected since has no effect.
     first = read_table_data(transaction, find_first_version(transaction, origin))
     known_prices = [(model, sealed_ms) for model in first.header.models]
-    scales, old_scales = compute_scales(known_prices, pool), compute_scales(known_prices, old_pool)
-    first_names = (model.name for model in first.header.models)
-    first_costs = dict(zip(first_names, first.arrays.compute_typical_costs()[-1].tolist(), strict=True))
-    for index, cost in enumerate(source.arrays.compute_typical_costs()[-1].tolist()):
-        # Releases before 0.5.0 applied an estimate in place of the bound, so the tables show the scale.
-        if old_scales[index] != 1 and cost and (first_cost := first_costs[old_pool[index].name]):
-            old_scales[index] = cost / first_cost
-    return scale_costs(source, list(map(operator.truediv, scales, old_scales)))
+    scales = _compute_cost_scales(transaction, first, find_late_prices(source, known_prices, pool))
+    costs, first_costs = get_typical_costs(source), get_typical_costs(first)
+    for name in find_late_prices(source, known_prices, old_pool).keys() & costs.keys() & first_costs.keys():
+        scales[name] = scales.get(name, 1.0) * first_costs[name] / costs[name]
+    return scale_costs(source, [scales.get(model.name, 1.0) for model in old_pool])
 
 
-def _list_dollar_models(table: TableData) -> list[str]:
-    """Return the models whose costs come from logged dollars, which depend on the prices of the past."""
-    has_dollars = (table.arrays.sample_counts[-1] > 0) & (table.arrays.has_token_costs == 0)
-    return [model.name for model in compress(table.header.models, has_dollars)]
+def _compute_cost_scales(
+    transaction: Transaction, table: TableData, late_prices: Mapping[str, LatePrice]
+) -> dict[str, float]:
+    """Return the factors on the costs of a round's `table`. The table from before a price limits each."""
+    scales = {}
+    for model in (model for model in transaction.state.models if model.name in late_prices):
+        start_ms, min_ratio, max_ratio = late_prices[model.name]
+        max_scale = math.inf
+        with suppress(InvalidTableError, SignatureError):  # A damaged table must not prevent a price.
+            if earlier := _read_table_before(transaction, start_ms):
+                sealed_ms = read_origin(transaction, earlier.header.version).sealed_ms
+                max_scale = compute_max_scale(table, earlier, sealed_ms, model, late_prices)
+        scales[model.name] = min(1 / min_ratio, max(max_scale, 1 / max_ratio))
+    return scales
+
+
+def _read_table_before(transaction: Transaction, time_ms: int) -> TableData | None:
+    """Return the table that the first round with a seal after `time_ms` replaces, unless a restore has lost it."""
+    if (next_version := find_version_after(transaction, time_ms)) is None:
+        record = find_table_record(transaction)
+    else:
+        digest = read_table_data(transaction, next_version).header.parent_digest
+        row = transaction.execute(_SELECT_RECORDS.where(routing_tables.c.digest == digest)).first()
+        record = row and TableRecord(*row)
+    return read_table_data(transaction, record.version) if record else None
 
 
 def find_late_price_warning(transaction: Transaction, old: ModelSpec) -> str | None:
@@ -198,7 +215,7 @@ def find_late_price_warning(transaction: Transaction, old: ModelSpec) -> str | N
         return None
     if row and old.name in get_model_names(row):
         subject, end_ms = f"the uploads of round_id={row.round_id}", row.sealed_ms or transaction.now_ms
-    elif table and old.name in _list_dollar_models(table):
+    elif table and old.name in list_dollar_models(table):
         subject, end_ms = "the table in force", read_origin(transaction, table.header.version).sealed_ms
     else:
         return None
@@ -207,7 +224,7 @@ def find_late_price_warning(transaction: Transaction, old: ModelSpec) -> str | N
     if min_ratio == max_ratio:
         return None
     return (
-        f"{subject} may already hold this price for model={old.name!r}, so its expected costs will be up to "
+        f"{subject} may already hold this price for model={old.name!r}, so its expected costs may be up to "
         f"{max_ratio / min_ratio:.3g} times too high until a new round is opened and published"
     )
 
