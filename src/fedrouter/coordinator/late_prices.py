@@ -8,7 +8,7 @@ import numpy as np
 
 from fedrouter.coordinator.prices import compute_ratio_range, list_price_corrections
 from fedrouter.formats.federation import ModelSpec
-from fedrouter.formats.table import TableData
+from fedrouter.formats.table import TableData, get_entered_factors
 from fedrouter.policy.derivation import was_free
 
 
@@ -65,4 +65,7 @@ def compute_max_scale(
         return np.inf
     if table.arrays.has_measured_lengths() and earlier.arrays.has_measured_lengths():
         growths.append(float(table.arrays.typical_input_tokens[-1] / earlier.arrays.typical_input_tokens[-1]))
+    elif not np.isclose(*np.multiply(get_entered_factors(model, True), get_entered_factors(old, True)[::-1])):
+        # The effect of a change in one of the two list prices depends on a split that the table has only assumed.
+        return np.inf
     return max(1, *growths) * earlier_costs[model.name] / costs[model.name]

@@ -25,7 +25,7 @@ def test_round_after_a_late_price_has_the_true_cost_of_a_cumulative_log(tmp_path
     assert PriceFederation(create_price_history(28), tmp_path).run_history(1)[1] == pytest.approx(1, rel=0.05)
 
 
-@pytest.mark.parametrize("seed", [6, 8, 14, 25])
+@pytest.mark.parametrize("seed", [6, 8, 14, 25, 319])
 def test_late_prices_give_no_lower_costs_than_punctual_ones_whatever_the_lengths(seed, tmp_path):
     late, punctual = (
         PriceFederation(create_price_history(seed), tmp_path / str(is_punctual), is_punctual).run_history()
