@@ -27,6 +27,8 @@ The coordinator has the same tables and commands in both. The clients know their
 
 The bound always refers to the build's first table, so a mistyped entry that is corrected leaves no trace. A round that was open during the mistake keeps the bound, unless it is canceled.
 
+[A later fix](bug-backdated-price-stays-too-high.md) limits the bound by the table from before the price. The figures below are without it.
+
 ## What it costs
 
 These are 40 generated histories (`tests/support/price_histories.py`, seeds 0 to 39), against the same history with a punctual entry.

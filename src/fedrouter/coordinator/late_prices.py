@@ -35,8 +35,10 @@ def find_late_prices(
     for old, end_ms in known_prices:
         if old.name in models and (corrections := list_price_corrections(old, models[old.name], end_ms)):
             new = LatePrice(corrections[0][0], *compute_ratio_range(old, models[old.name], end_ms))
-            starts_ms, min_ratios, max_ratios = zip(new, late_prices.get(old.name, new), strict=True)
-            late_prices[old.name] = LatePrice(min(starts_ms), min(min_ratios), max(max_ratios))
+            start_ms, min_ratio, max_ratio = late_prices.get(old.name, new)
+            late_prices[old.name] = LatePrice(
+                min(start_ms, new.start_ms), min(min_ratio, new.min_ratio), max(max_ratio, new.max_ratio)
+            )
     return late_prices
 
 

@@ -198,13 +198,11 @@ def _compute_cost_scales(
 
 def _read_table_before(transaction: Transaction, time_ms: int) -> TableData | None:
     """Return the table that the first round with a seal after `time_ms` replaces, unless a restore has lost it."""
-    if (next_version := find_version_after(transaction, time_ms)) is None:
-        record = find_table_record(transaction)
-    else:
-        digest = read_table_data(transaction, next_version).header.parent_digest
-        row = transaction.execute(_SELECT_RECORDS.where(routing_tables.c.digest == digest)).first()
-        record = row and TableRecord(*row)
-    return read_table_data(transaction, record.version) if record else None
+    query = select(func.max(routing_tables.c.version))
+    if (next_version := find_version_after(transaction, time_ms)) is not None:
+        query = query.where(routing_tables.c.digest == read_table_data(transaction, next_version).header.parent_digest)
+    version = transaction.execute(query).scalar()
+    return None if version is None else read_table_data(transaction, version)
 
 
 def find_late_price_warning(transaction: Transaction, old: ModelSpec) -> str | None:
