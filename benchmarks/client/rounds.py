@@ -5,6 +5,7 @@
 The log has Parquet files of texts, as in `benchmarks.logs.text_summary`, and 30 daily files of a node's feedback. Each
 round is a new process, timed after its imports. With `--one-process`, all rounds share one, as in `client run`. DIR
 keeps the Parquet files for the next run. Every round must release all but a few of the rows that the log has by then.
+Texts that share their longer half are held as similar rows: 1% of 2 million, and 3% of 20 million.
 """
 
 import argparse
@@ -171,7 +172,9 @@ def run_rounds(directory, questions, admin, executor, options):
         assert "error" not in result, result
         counts = result["statistics"]
         assert counts["row_count"] == row_count + grade_count, counts
-        assert counts["released_evaluation_count"] > 0.98 * counts["evaluation_count"], counts
+        timings["held"] = held_count = counts["withheld_evaluation_counts"].get("suspected_duplicate", 0)
+        assert counts["released_evaluation_count"] + held_count > 0.99 * counts["evaluation_count"], counts
+        assert held_count < 0.04 * counts["evaluation_count"], counts
         print(f"{case}:", ", ".join(f"{name}={round(value, 2)}" for name, value in timings.items()), flush=True)
         if run_command(*admin, "round", "close")["state"] == "held":
             run_command(*admin, "round", "approve")

@@ -13,4 +13,5 @@ HASH_MULTIPLIER = np.uint64(HASH_FACTOR)
 def extend_keys(keys: Array, values: Array) -> NDArray[np.uint64]:
     """Return a hash of each pair of a uint64 key and an integer value."""
     products = keys * HASH_MULTIPLIER
-    return np.asarray((products ^ (products >> np.uint64(32))) + values.astype(np.uint64))
+    products ^= products >> np.uint64(32)
+    return np.asarray(products + values.astype(np.uint64, copy=False))

@@ -28,7 +28,17 @@ LOG_STEPS = [
     *("append_queries", "append_to_any_file", "add_file", "add_topic", "ask_again", "add_grades", "copy_values"),
     *("change_price", "exclude_client", "discard_period"),
 ]
-IDENTITY_FIELDS = "query", "model", "previous", "time_ms", "period", "logged_quality", "logged_cost", "is_routed"
+IDENTITY_FIELDS = (
+    "query",
+    "model",
+    "previous",
+    "time_ms",
+    "period",
+    "logged_quality",
+    "logged_cost",
+    "is_routed",
+    "hold_id",
+)
 
 
 @pytest.fixture
@@ -68,6 +78,7 @@ def check_against_one_pass(history):
     ledger, expected = (store.load_ledger() for store in history.stores)
     for name in ("row_count", "read_row_count", "distinct_query_count", "evaluation_count"):
         assert getattr(statistics, name) == getattr(expected_statistics, name)
+    assert ledger.header.holds == expected.header.holds
     assert ledger.header.segments == expected.header.segments
     assert ledger.signatures.values.tobytes() == expected.signatures.values.tobytes()
     assert ledger.rows.values.tobytes() == expected.rows.values.tobytes()

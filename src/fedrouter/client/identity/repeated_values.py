@@ -60,12 +60,16 @@ class ValueKeys:
         return extend_keys(keys, values["model"]) if self._form < 0 else keys
 
 
-def find_repeated_values(new: Array, old: Array, absent: Array, originals: Array, has_own_keys: bool) -> Array:
-    """Return which of `new` repeat a run of `old` or of `absent`, or a rare value of `originals`.
+def find_repeated_values(new: Array, old: Array, absent: Array, is_original: Array, has_own_keys: bool) -> Array:
+    """Return which of `new` repeat a run of `old` or of `absent`, or a rare value of `old[is_original]`.
 
     Each has the fields `quality`, `cost` and `model`.
     """
-    is_repeat, sample = np.zeros(len(new), np.bool_), originals[-_SAMPLE_SIZE:]
+    tail_size = _SAMPLE_SIZE + len(old) - np.count_nonzero(is_original)
+    is_repeat, sample = (
+        np.zeros(len(new), np.bool_),
+        old[-tail_size:].compress(is_original[-tail_size:])[-_SAMPLE_SIZE:],
+    )
     if not has_own_keys and (is_sorted(sample["quality"]) or is_sorted(sample["cost"])):
         # Any few rows of another sorted export can be rounded copies of these.
         return np.ones_like(is_repeat)
@@ -87,7 +91,7 @@ def find_repeated_values(new: Array, old: Array, absent: Array, originals: Array
         for is_match in (executor.map if len(old) > _PART_ROW_COUNT else map)(match_form, range(-1, 6)):
             is_repeat |= is_match
     for name in ("quality", "cost"):
-        is_repeat |= _find_repeated_rare_values(new[name].view(np.uint32), originals[name].view(np.uint32))
+        is_repeat |= _find_repeated_rare_values(new[name].view(np.uint32), old[name].view(np.uint32)[is_original])
     return is_repeat
 
 
@@ -154,8 +158,9 @@ def _mark_runs(new_keys: Array, old_keys: ValueKeys, length: int, min_change_cou
 
 
 def _find_repeated_rare_values(new_values: Array, original_values: Array) -> NDArray[np.bool_]:
-    """Return which `new_values` equal one that `original_values` has once, if far more do than by chance."""
-    values, (distinct_values, indices) = np.sort(original_values), np.unique(new_values, return_inverse=True)
+    """Sort `original_values`. Return which `new_values` equal one that it has once, if far more do than by chance."""
+    original_values.sort()
+    values, (distinct_values, indices) = original_values, np.unique(new_values, return_inverse=True)
     is_match = values.searchsorted(distinct_values, "right") - values.searchsorted(distinct_values) == 1
     # A new value equals a single one as often as a value has exactly one twin (Good and Turing), and under 1 / e.
     is_tied = np.pad(values[1:] == values[:-1], 1)

@@ -19,6 +19,7 @@ from fedrouter.client.ledger.state import (
     HoldCause,
     Ledger,
     WithholdReason,
+    compress_records,
     is_feedback_only,
 )
 from fedrouter.numerics.arrays import Array
@@ -133,11 +134,9 @@ def _find_repeats(ledger: Ledger, is_new: Array, new_rows: Array, history: _Hist
     recent_values = values[len(values) - len(is_new) + first_index :]
     new_values = recent_values[new_rows - first_index]
     recent_values["kind"][is_new[first_index:]] = _OTHER
-    # NumPy selects opaque records several times faster.
-    old = values.view(f"V{values.itemsize}")[values["kind"] != _OTHER].view(_VALUE_DTYPE)
-    del values, recent_values
-    originals = old if (old["kind"] == _ORIGINAL).all() else old[old["kind"] == _ORIGINAL]
-    return find_repeated_values(new_values, old, old[old["is_absent"]], originals, has_own_keys)
+    old = compress_records(values, values["kind"] != _OTHER)
+    is_original = old["kind"] == _ORIGINAL
+    return find_repeated_values(new_values, old, old.compress(old["is_absent"]), is_original, has_own_keys)
 
 
 def is_later_evaluation(new: Array, old: Array) -> NDArray[np.bool_]:

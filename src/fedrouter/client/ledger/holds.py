@@ -64,10 +64,14 @@ def hold_evaluations(ledger: Ledger, indices: Array, cause: HoldCause) -> None:
     if cause not in _SIMILARITY_CAUSES:
         ledger.require_all_records("rows are held")
     evaluations, holds = ledger.evaluations.values, ledger.header.holds
-    evaluations["hold_id"][indices] = hold_id = len(holds) + 1
+    # The steps of a first log share their holds, so that the firm answers once.
+    if not (hold := next((hold for hold in holds if ledger.is_later_step and hold.cause == cause), None)):
+        holds.append(hold := Hold(len(holds) + 1, get_time_ms(), cause, 0, None, None))
+    evaluations["hold_id"][indices] = hold.hold_id
     times_ms = evaluations["time_ms"][indices][evaluations["label_kinds"][indices] & DATED_BIT > 0].tolist()
-    timestamp_range = min(times_ms, default=None), max(times_ms, default=None)
-    holds.append(Hold(hold_id, get_time_ms(), cause, len(indices), *timestamp_range))
+    times_ms += [time_ms for time_ms in (hold.first_timestamp_ms, hold.last_timestamp_ms) if time_ms is not None]
+    hold.first_timestamp_ms, hold.last_timestamp_ms = min(times_ms, default=None), max(times_ms, default=None)
+    hold.evaluation_count += len(indices)
 
 
 def describe_pending_holds(header: LedgerHeader) -> str:

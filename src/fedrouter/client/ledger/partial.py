@@ -23,6 +23,7 @@ from fedrouter.client.ledger.state import (
     concatenate_records,
     get_bytes,
 )
+from fedrouter.formats.federation import MIN_CENTROID_SIZE
 from fedrouter.numerics.arrays import Array
 
 # A pass that would load more queries, or drop more rows, loads the whole ledger.
@@ -72,8 +73,8 @@ class PartialLedger(Ledger):
         self._check_size(len(rows))
         return np.asarray(self._read_records("evaluations", np.unique(rows["evaluation"]))["query"])
 
-    def load_queries(self, query_indices: Array) -> None:
-        """Load the open queries, and those at the stored `query_indices`."""
+    def load_queries(self, query_indices: Array, new_row_count: int) -> None:
+        """Load the open queries, and those at the stored `query_indices`, for a pass over `new_row_count` rows."""
         self._indices = indices = {name: self.stored.read_array(f"open.{name}", _INDICES) for name in _REFERENCES}
         has_other_queries = not np.isin(query_indices, indices["queries"]).all()
         indices["queries"], open_cells = np.union1d(indices["queries"], query_indices), indices["cells"]
@@ -101,7 +102,10 @@ class PartialLedger(Ledger):
             getattr(self, name).replace(concatenate_records([self.loaded[name]]))
         _add_absent_passes(self, self.totals.header.pass_count)
         self.signatures.replace(self._read_records("signatures", indices["queries"]))
-        self.group_means.replace(np.zeros((self.groups.count, self.origin.count)))
+        # The totals hold the means of the loaded groups. Zeros that are never written or copied occupy no memory.
+        capacity = self.groups.count + (self.queries.count + self.rows.count + new_row_count) // MIN_CENTROID_SIZE
+        self.group_means.replace(np.zeros((capacity, self.origin.count), np.int16))
+        self.group_means.count = self.groups.count
         self.waiting_queries.replace(indices["queries"].searchsorted(self.waiting_queries.values))
         self.totals.is_cell_settled = ~np.isin(indices["cells"], open_cells)
         self.totals.settled_group_count = self.groups.count

@@ -36,6 +36,7 @@ WAITING = -2
 # Unit-length embeddings and their means are stored as int16 multiples of 1 / FIXED_POINT_SCALE.
 FIXED_POINT_SCALE = 32767
 SIGNATURE_WORD_COUNT = 4
+_PART_RECORD_COUNT = 1 << 16
 # These uploads and those of the last day are all kept. Of earlier ones, only the record of each day's last stays.
 RECENT_UPLOAD_COUNT, _DAY_MS = 100, 86_400_000
 
@@ -379,12 +380,24 @@ def concatenate_records(parts: Sequence[Array]) -> Array:
     return content.view(parts[0].dtype).reshape(sum(map(len, parts)), *parts[0].shape[1:])
 
 
+def compress_records(records: Array, is_kept: NDArray[np.bool_]) -> Array:
+    """Move the records that `is_kept` marks to the start of the contiguous `records`, and return that part."""
+    count = len(records) if is_kept.all() else int(is_kept.argmin())
+    for start in range(count, len(records), _PART_RECORD_COUNT):
+        kept_records = records[start:][:_PART_RECORD_COUNT].compress(is_kept[start:][:_PART_RECORD_COUNT])
+        get_bytes(records[count : count + len(kept_records)])[:] = get_bytes(kept_records)
+        count += len(kept_records)
+    return records[:count]
+
+
 class Ledger:
     """An empty ledger. `LedgerStore` loads and saves one, with `next_totals` if a pass has set them."""
 
     def __init__(self, header: LedgerHeader | None = None) -> None:
         self.header, self.totals, self.is_stored = header or LedgerHeader(), Totals(), False
         self.next_totals: Totals | None = None
+        # Whether the earlier steps of this pass over a first log have written all records so far.
+        self.is_later_step = False
         # The latest release that is known to have left the firm. An uploader lowers it to that of the latest receipt.
         self.disclosed_sequence = self.header.sequence
         self.queries = GrowableArray(QUERY_DTYPE)

@@ -33,4 +33,5 @@ class FirstLedger(Ledger):
         if self.part:
             self.part.loaded.clear()
         self.part, self.next_totals = PartialLedger(self.header, totals.header, stored), None
+        self.part.is_later_step = True
         return self.part

@@ -28,7 +28,7 @@ from fedrouter.client.ledger.registration import (
     register_rows,
     select_candidates,
 )
-from fedrouter.client.ledger.state import NO_INDEX, GrowableArray, Ledger, WithholdReason
+from fedrouter.client.ledger.state import NO_INDEX, GrowableArray, Ledger, WithholdReason, compress_records
 from fedrouter.client.log_source import FileLogSource, LogSource
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.client.summarize.clusters import ClusterSet, create_proposal
@@ -47,9 +47,8 @@ from fedrouter.numerics.ordered_tasks import Ticket, map_ordered_tasks
 
 _PART_RECORD_COUNT = 1 << 19
 _SECTIONS = _REGISTERING, _CLUSTERING, _GROUPING = range(3)
-# glibc keeps the freed arrays of a fit in each thread's arena. Returning them lowers the peak by about 35 MiB.
-_trim_heap = getattr(ctypes.CDLL(None), "malloc_trim", None)
-_TRIM_WINDOW_COUNT = 16
+_malloc_trim = getattr(ctypes.CDLL(None), "malloc_trim", None)
+_TRIM_WINDOW_COUNT, _BUFFERED_TRIM_WINDOW_COUNT = 16, 2
 _FULL_COLLECTION_THRESHOLD = 1000
 _MAX_READ_COUNT = 3
 
@@ -104,17 +103,17 @@ def _ingest_changed_segments(
 ) -> tuple[int, bool]:
     log_read.drop_departed_rows(ledger)
     kept_row_count, thread_count = ledger.rows.count, settings.get_thread_count()
-    is_later_round = isinstance(ledger, PartialLedger) and not log_read.finished_row_count
+    is_later_round = isinstance(ledger, PartialLedger) and not ledger.is_later_step
     row_count_estimate = None if is_later_round else source.estimate_row_count()
     # The ledger has loaded only some rows of the earlier steps.
     unloaded_row_count = max(log_read.finished_row_count - kept_row_count, 0)
-    expected_row_count = row_count_estimate or 0
+    expected_row_count, trim_window_count = row_count_estimate or 0, _TRIM_WINDOW_COUNT
     if isinstance(ledger, PartialLedger):
-        expected_row_count = kept_row_count + log_read.pending_row_count
+        expected_row_count, trim_window_count = kept_row_count + log_read.pending_row_count, _BUFFERED_TRIM_WINDOW_COUNT
     elif log_read.max_row_count:
         expected_row_count = min(expected_row_count, log_read.max_row_count)
     # The rows of a first log are of unknown age.
-    is_first_log = bool(log_read.finished_row_count) or not ledger.evaluations.count
+    is_first_log = ledger.is_later_step or not ledger.evaluations.count
     period = INITIAL_PERIOD if is_first_log or not predictor else predictor.table_version
     with (
         _get_thread_pool_controller().limit(limits=1, user_api="blas"),
@@ -127,8 +126,8 @@ def _ingest_changed_segments(
         windows = ingestion.set_origin(log_read.windows)
         with closing(map_ordered_tasks(ingestion.add_window, windows, len(_SECTIONS), thread_count)) as row_counts:
             for window_index, row_count in enumerate(row_counts):
-                if window_index % _TRIM_WINDOW_COUNT == _TRIM_WINDOW_COUNT // 2 and _trim_heap:
-                    _trim_heap(0)
+                if window_index % trim_window_count == trim_window_count // 2:
+                    trim_heap()
                 if settings.report_progress:
                     settings.report_progress(unloaded_row_count + row_count, row_count_estimate)
         needs_full_read = ingestion.finish_pass()
@@ -136,6 +135,12 @@ def _ingest_changed_segments(
     for index, row in source.get_cut_rows() if isinstance(source, FileLogSource) else ():
         keep_known_row(ledger, row, log_read.changes.unread[index].segment_id)
     return int(np.count_nonzero(~np.isnan(ledger.rows.values["quality"][kept_row_count:]))), needs_full_read
+
+
+def trim_heap() -> None:
+    """Return the freed arrays of up to 32 MiB, such as those of a window or a fit, which glibc keeps in its arenas."""
+    if _malloc_trim:
+        _malloc_trim(0)
 
 
 @contextmanager
@@ -340,8 +345,4 @@ def _remove_duplicate_identifiers(identifiers: GrowableArray, is_repeated: Array
         candidates = np.flatnonzero(is_candidate & (parts == part))
         keys = records["hash"][candidates] ^ (records["query"][candidates].astype(np.uint64) * HASH_MULTIPLIER)
         is_kept[np.delete(candidates, np.unique(keys, return_index=True)[1])] = False
-    # Records before the first duplicate stay, so their mapped blocks are not copied.
-    identifiers.count = len(records) if is_kept.all() else int(is_kept.argmin())
-    for start in range(identifiers.count, len(records), _PART_RECORD_COUNT):
-        kept_records = records[start:][:_PART_RECORD_COUNT].compress(is_kept[start:][:_PART_RECORD_COUNT])
-        identifiers.extend(len(kept_records))[:] = kept_records
+    identifiers.count = len(compress_records(records, is_kept))

@@ -24,6 +24,7 @@ from fedrouter.client.ledger.state import (
     Totals,
 )
 from fedrouter.client.log_source import LogSource
+from fedrouter.client.summarize.ingestion import trim_heap
 from fedrouter.client.summarize.related_queries import (
     MAX_BUFFERED_VALUE_COUNT,
     buffer_windows,
@@ -37,7 +38,7 @@ from fedrouter.formats.period_sums import SumFlag, has_flag
 from fedrouter.numerics.arrays import Array
 
 # The rows of a first log that one pass over the whole ledger takes, and those of each further step.
-FIRST_STEP_ROW_COUNT, STEP_ROW_COUNT = 1 << 21, 1 << 20
+FIRST_STEP_ROW_COUNT, STEP_ROW_COUNT = 1 << 21, 3 << 18
 # A pass over the whole ledger deletes the rows of departed segments.
 _MAX_DROPPED_ROW_SHARE, _MAX_DROPPED_SEGMENT_COUNT = 0.25, 4096
 
@@ -76,19 +77,22 @@ def load_affected_records(
     log_read = LogRead(ledger.header, source, pool, max(header.dropped_segment_ids, default=-1) + 1)
     departed_queries = ledger.find_departed_queries(log_read.changes.departed_ids)
     windows = buffer_windows(ledger, log_read)
-    _load_queries(ledger, [departed_queries, *find_related_queries(ledger, windows, source, log_read)])
+    _load_queries(ledger, log_read, [departed_queries, *find_related_queries(ledger, windows, source, log_read)])
     return log_read
 
 
 def load_step_records(ledger: PartialLedger, source: LogSource, log_read: LogRead) -> None:
     """Read the next step of a first log, and load each query of the earlier steps that one of its rows may be."""
+    trim_heap()
     log_read.start_step(min(STEP_ROW_COUNT, MAX_BUFFERED_VALUE_COUNT // ledger.origin.count))
     ledger.max_record_count = max(ledger.max_record_count, STEP_ROW_COUNT)
-    _load_queries(ledger, list(find_step_queries(ledger, buffer_windows(ledger, log_read), source, log_read)))
+    _load_queries(ledger, log_read, list(find_step_queries(ledger, buffer_windows(ledger, log_read), source, log_read)))
 
 
-def _load_queries(ledger: PartialLedger, parts: list[Array]) -> None:
-    ledger.load_queries(np.concatenate(parts))
+def _load_queries(ledger: PartialLedger, log_read: LogRead, parts: list[Array]) -> None:
+    trim_heap()
+    ledger.load_queries(np.concatenate(parts), log_read.pending_row_count)
+    trim_heap()
     ledger.totals.unloaded_counts = Counter(ledger.totals.header.counts) - count_records(ledger)
 
 
