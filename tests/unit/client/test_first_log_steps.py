@@ -9,10 +9,12 @@ from unittest import mock
 import numpy as np
 import pytest
 
+from fedrouter.client.erasure.erase import erase_rows
 from fedrouter.client.ledger.state import NO_INDEX
 from fedrouter.client.ledger.steps import FirstLedger
 from fedrouter.client.summarize import summarizer, totals, windows
 from fedrouter.client.summarize.summarizer import create_summary
+from fedrouter.errors import LedgerError
 from fedrouter.formats.erasure_log import ErasureEntry
 from fedrouter.formats.federation import MIN_CELL_SIZE, MIN_CENTROID_SIZE
 from fedrouter.formats.identifiers import Identifier, hash_identifier
@@ -170,6 +172,17 @@ def test_full_disk_at_any_write_leaves_no_block_and_the_same_summary(create_firs
             assert not store.ledger_path.exists() and not list(store.directory.glob("blocks/*"))
         assert history.summarize_log(store)[0].to_bytes() == expected
     assert write_count >= 15
+
+
+def test_erasure_deletes_the_blocks_of_a_killed_first_pass(create_first_log):
+    (history := create_first_log(0)).append_queries(200)
+    store = history.stores[0]
+    with mock.patch.object(store, "_delete_uncommitted_blocks"), mock.patch.object(store, "commit_manifest"):
+        history.summarize_log(store)
+    assert list(store.directory.glob("blocks/*"))
+    with pytest.raises(LedgerError, match="holds no ledger"):
+        erase_rows(store.directory, {"client": ["client-7"]})
+    assert not list(store.directory.glob("blocks/*"))
 
 
 def test_uncommitted_pass_leaves_no_block_and_deletes_those_of_a_killed_one(create_first_log):

@@ -114,6 +114,7 @@ def erase_rows(
         if not (dry_run or store.get_last_upload_sequence()):
             directories = list_recorded_cache_directories(store.directory) | {cache_directory or store.directory}
             CacheRecords(sorted(directories)).redact_records(entry)
+            store.delete_unfinished_ledger()
         raise LedgerError(
             f"state_directory={str(store.directory)!r} holds no ledger; before the first upload, this command deletes "
             "only cached vectors: "

@@ -121,11 +121,17 @@ def insert_entries(table: Array, entries: Array) -> tuple[int, np.uint64]:
     return added_count, checksum
 
 
+def compute_word_keys(words: Array) -> Array:
+    """Return the key of each of `words` [n, k], whose first columns are signatures."""
+    keys: Array = words.ravel() ^ np.tile(np.arange(words.shape[1], dtype=np.uint64), len(words))
+    keys *= HASH_MULTIPLIER
+    keys &= _KEY_MASK
+    return np.asarray(keys.reshape(words.shape))
+
+
 def compute_keys(signatures: Array, id_hashes: Array) -> Array:
     """Return the keys [n, SIGNATURE_WORD_COUNT + 1] of rows. The last is that of the query ID, or 0 without one."""
-    keys = np.empty((len(signatures), SIGNATURE_WORD_COUNT + 1), np.uint64)
-    for index, words in enumerate((*signatures.T, id_hashes)):
-        keys[:, index] = ((words ^ np.uint64(index)) * HASH_MULTIPLIER) & _KEY_MASK
+    keys = compute_word_keys(np.column_stack([signatures, id_hashes]))
     keys[:, SIGNATURE_WORD_COUNT] *= id_hashes != 0
     return keys
 

@@ -150,12 +150,20 @@ class LedgerStore:
         with self.hold_lock() if self._copy else nullcontext():
             pass
 
+    def delete_unfinished_ledger(self) -> None:
+        """Delete the blocks of a first pass that was killed. They hold signatures and the hashes of labels."""
+        with self.hold_lock() if self._list_block_files() else nullcontext():
+            pass
+
     def _update_directory(self) -> None:
         # Imported on use, because those stores save the ledger through this class.
         from fedrouter.client.erasure.stores import finish_erasures
 
         # Each caller that needs the ledger reports its damage, and a reset continues without it.
         with suppress(FileNotFoundError, LedgerError):
+            if not self._has_ledger():
+                # A run was killed between the steps of a first log.
+                self._delete_uncommitted_blocks()
             with self.ledger_path.open("rb") as file:
                 is_outdated = file.read(len(_FORMAT.magic) + 2) in _EARLIER_FORMATS
             if is_outdated:
@@ -221,8 +229,6 @@ class LedgerStore:
         return PartialLedger(manifest.header, manifest.totals, self._open_arrays(manifest, tails))
 
     def _start_steps(self) -> StoredArrays:
-        """Return empty arrays, after freeing the space of a run that was killed between its steps."""
-        self._delete_uncommitted_blocks()
         self._has_uncommitted_blocks = True
         return self._create_arrays()
 

@@ -132,6 +132,8 @@ def _ingest_changed_segments(
                     settings.report_progress(unloaded_row_count + row_count, row_count_estimate)
         needs_full_read = ingestion.finish_pass()
     log_read.finish(ledger)
+    if ledger.rows.count > _PART_RECORD_COUNT:
+        trim_heap()
     for index, row in source.get_cut_rows() if isinstance(source, FileLogSource) else ():
         keep_known_row(ledger, row, log_read.changes.unread[index].segment_id)
     return int(np.count_nonzero(~np.isnan(ledger.rows.values["quality"][kept_row_count:]))), needs_full_read

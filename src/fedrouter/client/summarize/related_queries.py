@@ -6,7 +6,7 @@ import numpy as np
 
 from fedrouter.client.identity.encoding import compute_signatures, encode_rows
 from fedrouter.client.identity.key_index import KeySet, create_key_filter
-from fedrouter.client.identity.key_table import MAX_CHAIN_LENGTH
+from fedrouter.client.identity.key_table import MAX_CHAIN_LENGTH, compute_word_keys
 from fedrouter.client.identity.missing_queries import MissingQueries
 from fedrouter.client.identity.row_identifier import key_text_digests
 from fedrouter.client.ledger.partial import PartialLedger
@@ -90,7 +90,7 @@ def _find_neighbors(ledger: PartialLedger, signatures: Array) -> Iterator[Array]
 
 def _find_indexed_queries(ledger: PartialLedger, signatures: Array) -> Array:
     """Return the queries that the query index of the whole ledger has under the words of `signatures`."""
-    words = KeySet(signatures.ravel())
+    new_keys = KeySet(compute_word_keys(signatures).ravel())
 
     def select_chains(keys: Array, queries: Array) -> tuple[Array, Array]:
         """Keep the first MAX_CHAIN_LENGTH of the ascending `queries` of each key."""
@@ -99,7 +99,7 @@ def _find_indexed_queries(ledger: PartialLedger, signatures: Array) -> Array:
         return keys[is_kept], queries[is_kept]
 
     def search_block(start: int, known: Array) -> tuple[Array, Array]:
-        positions, keys = words.find_members(known.ravel())
+        positions, keys = new_keys.find_members(compute_word_keys(known).ravel())
         return select_chains(keys, start + positions // SIGNATURE_WORD_COUNT)
 
     parts = ledger.stored.map_blocks("signatures", ledger.signatures.buffer, search_block)
