@@ -24,7 +24,7 @@ def get_string_buffers(text: pa.Array) -> tuple[NDArray[np.int32], NDArray[np.ui
 def join_strings(strings: pa.Array) -> tuple[memoryview, Array]:
     """Return the joined UTF-8 of `strings` without a copy, and the size of each."""
     offsets, data = get_string_buffers(strings)
-    return data[offsets[0] : offsets[-1]].data, np.diff(offsets).astype(np.int64)
+    return data[offsets[0] : offsets[-1]].data, np.subtract(offsets[1:], offsets[:-1], dtype=np.int64)
 
 
 def select_strings(strings: pa.Array, indices: Array) -> pa.Array:

@@ -86,7 +86,18 @@ class StaticEmbedder(Embedder):
         token_ids, starts = self._tokenizer.tokenize_ranges(content, ranges, MAX_QUESTION_SIZE)
         sums, ids = np.empty((3, vectors.shape[1]), np.int32), np.empty(_ROWS_PER_STEP, np.uint32)
         kernel, short_sums = _load_pooling_kernel(), np.zeros(vectors.shape[1], np.int16)
-        kernel(token_ids, starts, self._token_vectors, self._empty_norm, fingerprints, sums, short_sums, ids, vectors)
+        kernel(
+            token_ids,
+            starts,
+            ranges,
+            self._token_vectors,
+            self._empty_norm,
+            fingerprints,
+            sums,
+            short_sums,
+            ids,
+            vectors,
+        )
 
     def compute_reference_vector(self, text: str) -> NDArray[np.float32]:
         """Return the vector of `embed_into` from the library's tokens and NumPy."""
@@ -94,7 +105,7 @@ class StaticEmbedder(Embedder):
         token_ids = [self._tokenizer.tokenize_text(content[start:end].decode()) for start, end in ranges]
         sums = np.array([*(self._token_vectors[ids].sum(axis=0) for ids in token_ids), fingerprint], np.int32)
         vectors = np.empty((1, self.embedding_space.dimension), np.float32)
-        _combine_sums(sums, len(token_ids[0]), self._empty_norm, vectors, 0)
+        _combine_sums(sums, True, len(token_ids[0]), self._empty_norm, vectors, 0)
         return vectors.ravel()
 
 
@@ -135,8 +146,13 @@ def _compute_norm(sums: Array, part: int, min_square: int) -> float:
 
 
 @compile_inline
-def _combine_sums(sums: Array, token_count: int, empty_norm: int, vectors: Array, row: int) -> None:
-    """Set `vectors[row]` from the int32 `sums` [3, dimension] and the question's `token_count`."""
+def _combine_sums(
+    sums: Array, has_remainder: bool, token_count: int, empty_norm: int, vectors: Array, row: int
+) -> None:
+    """Set `vectors[row]` from the int32 `sums` [3, dimension] and the question's `token_count`.
+
+    Without `has_remainder`, the context and the fingerprint count as zeros.
+    """
     # The length is an angle in the last two columns, which have the least variance. Its sine and cosine come from the
     # tangent of the half angle, because trigonometric functions differ between platforms.
     tangent = token_count / _TYPICAL_TOKEN_COUNT
@@ -147,16 +163,20 @@ def _combine_sums(sums: Array, token_count: int, empty_norm: int, vectors: Array
         # Regions differ least in the last column of the words, so a text that has lost every word is unfamiliar.
         sums[_QUESTION, -3] = empty_norm
     scale = _FIXED_POINT_SCALE / _compute_norm(sums, _QUESTION, _TOKEN_NORM)
-    context_scale = scale * _CONTEXT_NORM / _compute_norm(sums, _CONTEXT, _CONTEXT_NORM * _CONTEXT_NORM)
-    fingerprint_scale = (
-        _FIXED_POINT_SCALE * FINGERPRINT_WEIGHT / _compute_norm(sums, _FINGERPRINT, FULL_FINGERPRINT_WORD_COUNT)
-    )
-    for column in range(sums.shape[1]):
-        sums[_QUESTION, column] = np.int32(
-            scale * sums[_QUESTION, column]
-            + context_scale * sums[_CONTEXT, column]
-            + fingerprint_scale * sums[_FINGERPRINT, column]
+    if has_remainder:
+        context_scale = scale * _CONTEXT_NORM / _compute_norm(sums, _CONTEXT, _CONTEXT_NORM * _CONTEXT_NORM)
+        fingerprint_scale = (
+            _FIXED_POINT_SCALE * FINGERPRINT_WEIGHT / _compute_norm(sums, _FINGERPRINT, FULL_FINGERPRINT_WORD_COUNT)
         )
+        for column in range(sums.shape[1]):
+            sums[_QUESTION, column] = np.int32(
+                scale * sums[_QUESTION, column]
+                + context_scale * sums[_CONTEXT, column]
+                + fingerprint_scale * sums[_FINGERPRINT, column]
+            )
+    else:
+        for column in range(sums.shape[1]):
+            sums[_QUESTION, column] = np.int32(scale * sums[_QUESTION, column])
     scale = 1 / _compute_norm(sums, _QUESTION, 1)
     for column in range(sums.shape[1]):
         vectors[row, column] = sums[_QUESTION, column] * scale
@@ -165,6 +185,7 @@ def _combine_sums(sums: Array, token_count: int, empty_norm: int, vectors: Array
 @define_kernel(
     (np.uint32, 1),
     (np.int64, 1),
+    (np.int64, 2),
     (np.int8, 2),
     int,
     (np.int16, 2),
@@ -175,16 +196,18 @@ def _combine_sums(sums: Array, token_count: int, empty_norm: int, vectors: Array
     nogil=True,
 )
 def _load_pooling_kernel(
-    token_ids: Array, starts: Array, token_vectors: Array, empty_norm: int, fingerprints: Array, sums: Array,
-    short_sums: Array, ids: Array, vectors: Array,
+    token_ids: Array, starts: Array, ranges: Array, token_vectors: Array, empty_norm: int, fingerprints: Array,
+    sums: Array, short_sums: Array, ids: Array, vectors: Array,
 ) -> None:  # fmt: skip
     """Fill a row of `vectors` from each pair of ranges of `token_ids`: a question and its context."""
     dimension, step_count = token_vectors.shape[1], 0
     for row in range(len(fingerprints)):
-        for column in range(dimension):
-            sums[_QUESTION, column] = sums[_CONTEXT, column] = 0
+        has_remainder = ranges[2 * row + 1, 0] < ranges[2 * row + 1, 1]
+        for column in range(dimension if has_remainder else 0):
             sums[_FINGERPRINT, column] = fingerprints[row, column]
-        for part in range(_FINGERPRINT):
+        for part in range(1 + has_remainder):
+            for column in range(dimension):
+                sums[part, column] = 0
             end = starts[2 * row + part + 1]
             for start in range(starts[2 * row + part], end, _ROWS_PER_STEP):
                 for offset in range(_ROWS_PER_STEP):
@@ -203,7 +226,7 @@ def _load_pooling_kernel(
                         sums[part, column] += short_sums[column]
                         short_sums[column] = 0
                     step_count = 0
-        _combine_sums(sums, starts[2 * row + 1] - starts[2 * row], empty_norm, vectors, row)
+        _combine_sums(sums, has_remainder, starts[2 * row + 1] - starts[2 * row], empty_norm, vectors, row)
 
 
 KERNEL_LOADERS = (

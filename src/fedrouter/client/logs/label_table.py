@@ -94,14 +94,18 @@ class LabelTable:
 
     def _hash_cell(self, text: str) -> tuple[bytes, bytes]:
         """Return the packed digests of the labels that `text` may name, and of those that it does."""
-        kinds, erased_digests, labels = self._kinds, self._erased_digests, list_possible_labels(text)
-        labels = list(filter(normalize_label, labels))
+        kinds, erased_digests = self._kinds, self._erased_digests
+        labels = list(filter(_has_content, list_possible_labels(text)))
         possible, certain = array("Q", [hash_identifier(kind, label) for kind in kinds for label in labels]), array("Q")
-        for label in filter(normalize_label, split_label(text, self._role)) if self._role in LABEL_KINDS else ():
+        for label in filter(_has_content, split_label(text, self._role)) if self._role in LABEL_KINDS else ():
             certain.append(digest := hash_identifier(kinds[0], label))
             if erased_digests and digest not in erased_digests:
                 certain.extend(erased_digests.intersection(list_stored_digests(kinds[0], label)).difference(certain))
         return possible.tobytes(), certain.tobytes()
+
+
+def _has_content(label: str) -> bool:
+    return (label.isascii() and label[:1].isalnum()) or bool(normalize_label(label))
 
 
 get_label_table = lru_cache(maxsize=6)(LabelTable)

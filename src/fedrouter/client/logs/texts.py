@@ -154,7 +154,7 @@ def label_texts(texts: RowTexts, labels: RowLabels, embedder: Embedder, row_coun
     clients, matters = (labels.by_kind[kind].split_first(row_count)[0][texts.rows] for kind in LABEL_KINDS)
     strings, max_size = texts.strings, -1
     if embedder.is_inline:  # Its sample of a short text is that text, trimmed.
-        strings, max_size = trim_strings(strings), MAX_UNSAMPLED_LENGTH
+        strings, max_size = trim_strings(strings) if len(texts.decoded_rows) else strings, MAX_UNSAMPLED_LENGTH
     is_long = pc.greater(pc.binary_length(strings), max_size)
     return LabeledTexts(convert_strings(strings, is_long, embedder.sample_texts), clients, matters)
 
