@@ -1,5 +1,6 @@
 import gzip
 import json
+from functools import partial
 
 import numpy as np
 import pandas as pd
@@ -9,6 +10,7 @@ import pytest
 import fedrouter
 from fedrouter.client.logs import csv_reader, json_reader, open_log
 from fedrouter.client.logs.check import check_log
+from fedrouter.client.logs.columns import FieldRequest
 from fedrouter.client.logs.scalars import INVALID_TIMESTAMP, parse_integers, parse_numbers, parse_timestamps
 from fedrouter.errors import EmbeddingSpaceError, InvalidInputError, InvalidLogError
 from fedrouter.formats.federation import EmbeddingSpace
@@ -102,7 +104,7 @@ def test_csv_of_only_irregular_rows_is_streamed(tmp_path, monkeypatch, header_en
 
 
 def test_csv_block_of_short_rows_is_split_in_log_order(tmp_path, monkeypatch):
-    monkeypatch.setattr(csv_reader, "MAX_TEXT_BATCH_ROW_COUNT", 7)
+    monkeypatch.setattr("fedrouter.client.logs.rows.FieldRequest", partial(FieldRequest, max_row_count=7))
     lines = [f'a,1,{index + 1},"[1,2]"{"," * (index % 3 == 0 or index > 80)}\n' for index in range(100)]
     (path := tmp_path / "log.csv").write_text("".join(["model,quality,cost,embedding\n", *lines]))
     batches = list(open_log(path).read_batches(MODELS, EmbeddingSpace(dimension=2)))

@@ -10,7 +10,10 @@ import pytest
 
 from fedrouter.client.logs import open_log, parquet_reader
 from fedrouter.client.logs.columns import FieldRequest
+from fedrouter.client.logs.config import LogConfig
+from fedrouter.client.logs.parquet_reader import has_typed_numbers
 from fedrouter.client.logs.readers import list_segments
+from fedrouter.client.logs.rows import create_field_request
 from fedrouter.client.segments import SegmentRecord
 from fedrouter.errors import EmbeddingSpaceError, FedRouterError, InvalidLogError
 from fedrouter.formats.federation import EmbeddingSpace
@@ -185,3 +188,9 @@ def test_decimal_column_with_a_null_is_filled_from_the_next_candidate():
         "cost_details": pa.array([{}, {"total": Decimal("0.5")}, {}], pa.map_(pa.string(), cost_type)),
     }
     assert request.extract_fields(columns)["cost"].cast(pa.float64()).to_pylist() == [0.25, 0.5, None]
+
+
+@pytest.mark.parametrize(("cost", "expected"), [(1.5, True), ("1.500", False)])
+def test_only_typed_numbers_allow_larger_batches(tmp_path, cost, expected):
+    pq.write_table(pa.table({"query": ["a"], "client": ["b"], "cost": [cost]}), path := tmp_path / "log.parquet")
+    assert has_typed_numbers(list_segments([path]), create_field_request(LogConfig(), has_embedder=True)) == expected

@@ -51,6 +51,19 @@ def test_sample_has_the_first_rows_of_each_model_in_any_order_of_the_log(tmp_pat
     assert 300 < len(embedded_texts) < len(table)
 
 
+def test_order_of_rows_and_label_copies_does_not_depend_on_the_batch_size(tmp_path, monkeypatch):
+    table, spec, results = pa.concat_tables([WORLD.get_firm(0).generate_log()] * 3), resolve_embedder("default"), []
+    clients = pa.array(["Acme; Beta" if row % 1000 == 0 else "Acme" for row in range(len(table))])
+    pq.write_table(table.drop_columns("client").append_column("client", clients), tmp_path / "log.parquet")
+    monkeypatch.setattr("fedrouter.client.logs.readers.get_thread_count", lambda: 1)
+    for row_count in (4096, 16384):
+        monkeypatch.setattr("fedrouter.client.logs.source.MAX_INLINE_BATCH_ROW_COUNT", row_count)
+        (log := open_log(tmp_path / "log.parquet")).set_default_embedder(spec)
+        results.append([vars(batch) for _, batch in log.read_segments(MODELS, spec.embedding_space, None)])
+    assert [len(batch["cost"]) for batch in results[0]] == [4096, 10, 4096, 8, 808]
+    np.testing.assert_equal(*results)
+
+
 def test_first_blend_reads_no_row_that_the_upload_has_sampled(tmp_path, monkeypatch):
     log_directory = WORLD.get_firm(0).write_log(tmp_path / "log")
     options = {"firm_id": "firm", "models": MODELS, "state_directory": tmp_path / "state", "embedder": "default"}

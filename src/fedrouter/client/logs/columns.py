@@ -17,8 +17,10 @@ from numpy.typing import NDArray
 from fedrouter.client.logs.report import DESCRIPTIONS, Problem
 from fedrouter.errors import InvalidLogError
 
-# A row of text takes several times its size while it is embedded.
+# A row of text takes several times its size while it is embedded, and its vector can have 12 KB.
 MAX_TEXT_BATCH_ROW_COUNT = 4096
+# Each batch refills the CPU's caches with the code and the tables of every step. See journal/text-pipeline.md.
+MAX_INLINE_BATCH_ROW_COUNT = 16384
 _STRING_TYPES = pa.string(), pa.large_string()
 _Locations = dict[str, list[tuple[str, list[str]]]]
 _MAX_CACHED_LAYOUT_COUNT = 1024
@@ -106,6 +108,7 @@ class FieldRequest:
 
     candidates: Mapping[str, Sequence[str]]
     required_fields: Sequence[str]
+    max_row_count: int = MAX_TEXT_BATCH_ROW_COUNT  # Of a batch of text, which its size in bytes also limits.
     _locations: dict[tuple[str, ...], _Locations] = field(default_factory=dict, repr=False, compare=False)
 
     def find_locations(self, column_names: Iterable[str]) -> _Locations:

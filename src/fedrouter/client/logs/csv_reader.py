@@ -15,7 +15,7 @@ import pyarrow as pa
 import pyarrow.csv
 from numpy.typing import NDArray
 
-from fedrouter.client.logs.columns import MAX_TEXT_BATCH_ROW_COUNT, FieldRequest, FileSegment, RawBatch
+from fedrouter.client.logs.columns import FieldRequest, FileSegment, RawBatch
 from fedrouter.client.logs.csv_quotes import QuoteScanner
 from fedrouter.client.logs.report import Problem
 from fedrouter.errors import InvalidLogError
@@ -121,7 +121,7 @@ def read_csv(segment: FileSegment, request: FieldRequest, encoding: str) -> Iter
         unterminated_row = last_number if scanner.check_rows(last_number) else 0
         regular_count += int(_find_data_rows(*block[:2], header_index).sum())
         irregular_count += len(block[2])
-        for part in _split_block(*block):
+        for part in _split_block(*block, request.max_row_count):
             yield partial(
                 create_batch, unterminated_row, scanner.is_inside_quotes, regular_count > irregular_count, *part
             )
@@ -132,11 +132,13 @@ def _find_data_rows(batch: pa.RecordBatch, numbers: NDArray[np.int64], header_in
     return np.asarray(is_filled & (numbers > header_index + 1))
 
 
-def _split_block(batch: pa.RecordBatch, numbers: NDArray[np.int64], texts: dict[int, str]) -> Iterator[_Block]:
-    """Yield parts of at most MAX_TEXT_BATCH_ROW_COUNT consecutive rows, regular or not."""
+def _split_block(
+    batch: pa.RecordBatch, numbers: NDArray[np.int64], texts: dict[int, str], max_row_count: int
+) -> Iterator[_Block]:
+    """Yield parts of at most `max_row_count` consecutive rows, regular or not."""
     bounds = [*numbers[:1], *numbers[-1:], *texts]
-    for first in range(min(bounds, default=0), max(bounds, default=0) + 1, MAX_TEXT_BATCH_ROW_COUNT):
-        number_range = range(first, first + MAX_TEXT_BATCH_ROW_COUNT)
+    for first in range(min(bounds, default=0), max(bounds, default=0) + 1, max_row_count):
+        number_range = range(first, first + max_row_count)
         rows = slice(*numbers.searchsorted([number_range.start, number_range.stop]))
         yield batch[rows], numbers[rows], {number: texts[number] for number in sorted(texts.keys() & number_range)}
 

@@ -13,7 +13,7 @@ import numpy as np
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
-from fedrouter.client.logs.columns import MAX_TEXT_BATCH_ROW_COUNT, FieldRequest, FileSegment, RawBatch, normalize_name
+from fedrouter.client.logs.columns import FieldRequest, FileSegment, RawBatch, normalize_name
 from fedrouter.client.logs.csv_reader import open_text
 from fedrouter.client.logs.json_members import JsonMembers
 from fedrouter.client.logs.report import Problem
@@ -51,8 +51,8 @@ def read_json(segment: FileSegment, request: FieldRequest, encoding: str) -> Ite
             lines += [incomplete_line] if incomplete_line else []
             if len(lines[-1]) >= MAX_LINE_LENGTH:
                 raise InvalidLogError(f"{path}:{line_count + len(lines)} is longer than {MAX_LINE_LENGTH >> 20} MiB")
-            for start in range(0, len(lines), MAX_TEXT_BATCH_ROW_COUNT):
-                batch_lines = lines[start : start + MAX_TEXT_BATCH_ROW_COUNT]
+            for start in range(0, len(lines), request.max_row_count):
+                batch_lines = lines[start : start + request.max_row_count]
                 yield partial(_decode_lines, path, request, batch_lines, line_count + start + 1, incomplete_number)
             line_count, is_first_block = line_count + len(lines), is_first_block and block.isspace()
 
@@ -66,8 +66,8 @@ def _read_array(path: Path, request: FieldRequest, content: str) -> Iterator[Cal
         rows = None
     if rows is None:
         raise InvalidLogError(f"{path} starts with '[' but is not one valid JSON array of objects")
-    for start in range(0, len(rows), MAX_TEXT_BATCH_ROW_COUNT):
-        batch_rows = rows[start : start + MAX_TEXT_BATCH_ROW_COUNT]
+    for start in range(0, len(rows), request.max_row_count):
+        batch_rows = rows[start : start + request.max_row_count]
         yield partial(_create_batch, path, request, batch_rows, start + 1 + np.arange(len(batch_rows)), {})
 
 

@@ -1,7 +1,7 @@
 """Reads a Parquet file in batches of bounded size."""
 
 import itertools
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -16,6 +16,8 @@ BATCH_BYTE_COUNT = 8 << 20
 # Each batch releases the GIL a fixed number of times.
 _MAX_BATCH_ROW_COUNT = 8192
 _SAMPLE_ROW_COUNT = 128
+# The name of a label's or a filter's field has a colon.
+_TEXT_FIELDS = frozenset(["query", "model", "query_id", "timestamp", "task", "cost_source", "embedding_space"])
 
 
 def _open_file(path: Path, metadata: Any = None) -> pq.ParquetFile:
@@ -43,7 +45,7 @@ def read_parquet(segment: FileSegment, request: FieldRequest, _encoding: str) ->
         for chunk in map(group.column, range(metadata.num_columns))
         if any(f"{chunk.path_in_schema}.".startswith(f"{name}.") for name in names)
     )
-    max_row_count = MAX_TEXT_BATCH_ROW_COUNT if "query" in locations else _MAX_BATCH_ROW_COUNT
+    max_row_count = request.max_row_count if "query" in locations else _MAX_BATCH_ROW_COUNT
     batch_size = min(max(BATCH_BYTE_COUNT * group.num_rows // max(decoded_size, 1), 1), max_row_count)
     row_count = 0
     with _open_file(path, metadata) as file:
@@ -53,12 +55,27 @@ def read_parquet(segment: FileSegment, request: FieldRequest, _encoding: str) ->
                 file.iter_batches(min(batch_size, _SAMPLE_ROW_COUNT), [group_index], names, use_threads=False), 1
             ):
                 batch_size = min(batch_size, max(BATCH_BYTE_COUNT * sample.num_rows // max(sample.nbytes, 1), 1))
+            # `list_ledger_rows` then cuts a row group at the same rows for any `request.max_row_count`.
+            batch_size -= batch_size % min(batch_size, MAX_TEXT_BATCH_ROW_COUNT)
         for batch in file.iter_batches(batch_size, [group_index], names, use_threads=False):
             if row_count < size:
                 yield partial(create_batch, row_count, batch[: size - row_count])
             row_count += batch.num_rows
     if row_count != group.num_rows:
         raise EOFError(f"the row group has row_count={row_count}, expected {group.num_rows}")
+
+
+def has_typed_numbers(segments: Sequence[FileSegment], request: FieldRequest) -> bool:
+    """Return whether no number is text, whose meaning can depend on the other cells of its batch, as in `1.500`."""
+    for metadata in {segment.path: segment.metadata for segment in segments}.values():
+        if metadata is None:
+            return False
+        types = {field.name: field.type for field in metadata.schema.to_arrow_schema()}
+        for field_name, locations in request.find_locations(types).items():
+            is_text = field_name in _TEXT_FIELDS or ":" in field_name
+            if not (is_text or all(pa.types.is_primitive(types[name]) for name, _ in locations)):
+                return False
+    return True
 
 
 def list_row_groups(path: Path, version: FileVersion, is_verified: bool) -> list[FileSegment]:

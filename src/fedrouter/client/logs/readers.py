@@ -7,11 +7,12 @@ from collections import deque
 from collections.abc import Callable, Container, Iterable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
-from fedrouter.client.logs.columns import FieldRequest, FileSegment, FileVersion, RawBatch
+from fedrouter.client.logs.columns import MAX_TEXT_BATCH_ROW_COUNT, FieldRequest, FileSegment, FileVersion, RawBatch
 from fedrouter.client.logs.csv_reader import read_csv
 from fedrouter.client.logs.file_errors import get_format_suffix, is_parquet_file, translate_errors
 from fedrouter.client.logs.json_reader import read_json
@@ -24,6 +25,8 @@ ResultT = TypeVar("ResultT")
 MAX_THREAD_COUNT = 8
 # Each Arrow call releases the GIL, so threads take twice as long on small batches. A Parquet row counts as _ROW_SIZE.
 _MIN_THREADED_SIZE, _ROW_SIZE = 1 << 20, 1024
+# The batches of all threads share this many rows, so that more cores take no more memory for their larger batches.
+_SHARED_ROW_COUNT = 24576
 _READERS = {
     ".parquet": read_parquet,
     ".pq": read_parquet,
@@ -122,6 +125,8 @@ def map_batches(
                     yield partial(run_task, path, read_batch)
 
     thread_count, tasks = get_thread_count(), create_tasks()
+    max_row_count = min(request.max_row_count, max(_SHARED_ROW_COUNT // thread_count, MAX_TEXT_BATCH_ROW_COUNT))
+    request = replace(request, max_row_count=max_row_count)
     size = sum(segment.size * _ROW_SIZE if segment.metadata else segment.size - segment.start for segment in segments)
     if thread_count == 1 or size < _MIN_THREADED_SIZE:
         yield from (task() for task in tasks)

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from fedrouter.client.log_source import LogBatch
 from fedrouter.client.logs import scalars
-from fedrouter.client.logs.columns import FieldRequest, FileSegment, RawBatch
+from fedrouter.client.logs.columns import MAX_TEXT_BATCH_ROW_COUNT, FieldRequest, FileSegment, RawBatch
 from fedrouter.client.logs.config import MAX_COST_USD, LogConfig
 from fedrouter.client.logs.joins import KEY_COLUMNS, EmbeddingJoin, ScoreJoin, parse_quality, request_key_fields
 from fedrouter.client.logs.label_table import LABEL_KINDS
@@ -142,8 +142,21 @@ class ConvertedBatch:
         """Yield the usable rows, and then a label copy of a row for each of its further labels.
 
         The ledger records the label of each, so an erasure finds the query by any. With quality=NaN, a copy has no
-        weight in the mean of its query's repeats.
+        weight in the mean of its query's repeats. The order of rows and copies affects the clusters, so that of texts
+        does not depend on the size of their batch.
         """
+        row_count = len(self.problems)
+        has_copies = any(len(labels.split_first(row_count)[1].rows) for labels in self.labels.values())
+        if not (has_copies and "query" in self.found_fields):
+            yield from self._list_rows_and_copies()
+            return
+        for start in range(0, row_count, MAX_TEXT_BATCH_ROW_COUNT):
+            rows = slice(start, start + MAX_TEXT_BATCH_ROW_COUNT)
+            problems = np.full_like(self.problems, Problem.EXCLUDED)
+            problems[rows] = self.problems[rows]
+            yield from replace(self, problems=problems)._list_rows_and_copies()
+
+    def _list_rows_and_copies(self) -> Iterator[LogBatch]:
         if len((rows := self.select_usable_rows()).quality):
             yield replace(rows, possible_labels=self._select_possible_labels())
         for kind, labels in self.labels.items():

@@ -32,7 +32,7 @@ from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.log_source import ExcludedQueries, LogBatch, list_free_periods
 from fedrouter.client.logs import langfuse, readers
 from fedrouter.client.logs.cached_texts import CachedTexts
-from fedrouter.client.logs.columns import FieldRequest, FileSegment, RawBatch
+from fedrouter.client.logs.columns import MAX_INLINE_BATCH_ROW_COUNT, FieldRequest, FileSegment, RawBatch
 from fedrouter.client.logs.config import Exclusions, JoinSettings, LogConfig, load_log_config
 from fedrouter.client.logs.feedback_files import decrypt_cells, find_feedback_keys, is_feedback_file
 from fedrouter.client.logs.fingerprints import ContentDigests, FileListing
@@ -40,6 +40,7 @@ from fedrouter.client.logs.joins import EmbeddingJoin, ScoreJoin
 from fedrouter.client.logs.labels import request_label_fields
 from fedrouter.client.logs.migration import compute_earlier_vectors
 from fedrouter.client.logs.model_names import ModelResolver
+from fedrouter.client.logs.parquet_reader import has_typed_numbers
 from fedrouter.client.logs.queries import LoggedQuery, convert_queries
 from fedrouter.client.logs.release_filter import ReleaseFilter
 from fedrouter.client.logs.report import MODEL_NAME_PATTERN, LogReport, Problem
@@ -615,6 +616,8 @@ class FileLog:
         for part in self._listed_parts:
             segments = list(part.select_segments(selection).values())
             request, found_fields = create_field_request(part.config, bool(self.embedder)), set()
+            if self.embedder and self.embedder.is_inline and has_typed_numbers(segments, request):
+                request = dataclasses.replace(request, max_row_count=MAX_INLINE_BATCH_ROW_COUNT)
             if segments:
                 if part is self._listed_parts[0]:
                     _check_label_fields(part, request)

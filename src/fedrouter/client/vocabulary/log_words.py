@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fedrouter.client.logs.columns import FieldRequest, RawBatch
+from fedrouter.client.logs.columns import MAX_INLINE_BATCH_ROW_COUNT, FieldRequest, RawBatch
 from fedrouter.client.logs.config import LogConfig
 from fedrouter.client.logs.label_table import LabelNames
 from fedrouter.client.logs.report import Problem
@@ -37,9 +37,8 @@ def create_word_request(config: LogConfig, required_field: str) -> FieldRequest:
     """Return the fields that `convert_words` needs. The name of a label's or a filter's field has a colon."""
     names = "model", "query", "trace_id", "text_digest", "encrypted_digests", "excerpt"
     candidates = create_field_request(config, has_embedder=True).candidates
-    return FieldRequest(
-        {name: value for name, value in candidates.items() if name in names or ":" in name}, [required_field]
-    )
+    candidates = {name: value for name, value in candidates.items() if name in names or ":" in name}
+    return FieldRequest(candidates, [required_field], MAX_INLINE_BATCH_ROW_COUNT)
 
 
 def convert_words(converter: RowConverter, batch: RawBatch) -> BatchWords:
