@@ -82,6 +82,7 @@ ResultT = TypeVar("ResultT")
 # Part of every fingerprint. Increment it when the same bytes would give other rows, so that clients read them again.
 _READER_VERSION = 9
 _MAX_MODEL_NAME_COUNT, _MAX_RECORDED_NAME_COUNT = 10_000, 1024
+_MAX_SEEN_LABEL_COUNT = 500_000
 
 
 @dataclasses.dataclass(frozen=True, eq=False)
@@ -212,6 +213,8 @@ class FileLog:
         def add_segments(selection: SegmentSelection | None) -> None:
             seen_keys = KeyIndex()
             for texts, digests, labels in self._read_words(selection):
+                # Adding a label again changes nothing.
+                seen_keys = seen_keys if seen_keys.key_count < _MAX_SEEN_LABEL_COUNT else KeyIndex()
                 counts.add_labels(name for names in labels for name in names.list_new_names(seen_keys))
                 counts.add_texts(texts, digests)
 
