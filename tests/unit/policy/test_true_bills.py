@@ -69,7 +69,6 @@ def test_costs_are_true_for_each_kind_of_log(columns):
     check_costs(BilledFederation(101, columns).run_rounds((40, 0)))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="long requests set the level of some models only")
 def test_costs_are_true_if_few_firms_without_output_tokens_have_the_usual_lengths():
     check_costs(BilledFederation(301, ("input tokens",)).run_rounds())
 
