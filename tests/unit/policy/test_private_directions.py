@@ -49,6 +49,47 @@ def test_only_the_firms_with_a_private_direction_change(firm_count, expected_fir
     assert {evidence.firm_ids[firm] for firm in firms} == {f"firm-{firm}" for firm in expected_firms}
 
 
+def remove_from_specialist(other_firm_count, template_norm=0.0, template_rows=slice(0)):
+    """The first firm has a subject in half of its centroids, and `other_firm_count` firms have it in one each.
+
+    Return the centroids before and after the rule. The first firm's `template_rows` also have a phrase.
+    """
+    with ThreadPoolExecutor(1) as executor:
+        evidence = stack_summaries(get_summaries("shared"), parse_model_pool(MODELS), {}, executor, ())
+        centroids, firms = evidence.centroids.copy(), evidence.firms
+        own_rows, other_rows = np.flatnonzero(firms == 0), np.searchsorted(firms, 1 + np.arange(other_firm_count))
+        rows = np.r_[own_rows[::2], other_rows]
+        centroids[rows] = 0.3 * centroids[rows] + 0.6 * PHRASES[0]
+        centroids[own_rows[template_rows]] += template_norm * PHRASES[1]
+        return centroids, remove_private_directions(replace(evidence, centroids=centroids), executor).centroids
+
+
+@pytest.mark.parametrize(("other_firm_count", "expected_norm"), [(1, 0), (2, 0.6)])
+def test_subject_of_a_specialist_is_kept_if_two_other_firms_have_it(other_firm_count, expected_norm):
+    before, after = (rows @ PHRASES[0] for rows in remove_from_specialist(other_firm_count))
+    assert after[before > 0.45].mean() == pytest.approx(expected_norm, abs=0.1)
+
+
+@pytest.mark.parametrize("template_norm", [0.15, 0.2, 0.3])
+def test_centroids_that_resemble_a_weak_template_by_chance_do_not_restore_it(template_norm):
+    with ThreadPoolExecutor(1) as executor:
+        evidence = stack_summaries(get_summaries("shared"), parse_model_pool(MODELS), {}, executor, ())
+        is_own = evidence.firms == 0
+        evidence = replace(
+            evidence, centroids=evidence.centroids + np.float32(template_norm * np.outer(is_own, PHRASES[0]))
+        )
+        centroids = remove_private_directions(evidence, executor).centroids
+    assert (centroids[is_own].mean(axis=0) - centroids.mean(axis=0)) @ PHRASES[0] < 0.15 * template_norm
+
+
+@pytest.mark.parametrize("template_norm", [0.4, 0.7])
+@pytest.mark.parametrize("template_rows", [slice(0, None, 2), slice(0, None, 4), slice(1, None, 2), slice(0, None, 3)])
+def test_shared_subject_does_not_hide_a_template_of_its_specialist(template_norm, template_rows):
+    before, after = remove_from_specialist(2, template_norm, template_rows)
+    rows = np.flatnonzero((before != remove_from_specialist(2)[0]).any(axis=1))
+    assert (after[rows] @ PHRASES[1]).mean() < 0.3 * template_norm
+
+
 def test_sampling_noise_of_a_small_firm_is_no_private_direction():
     rng, firms = np.random.default_rng(0), np.repeat(np.arange(40), 30)
     sizes = np.where(firms == 0, 20, 20_000)
@@ -66,7 +107,6 @@ def test_template_of_one_firm_is_in_no_region_center_of_a_small_federation():
     assert (normalize_rows(centers) @ PHRASES[0]).max() < 0.5
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a subject is removed like a template")
 def test_removing_private_directions_raises_regret_by_at_most_5_percent():
     def measure_regret():
         queries, table = [world.sample_queries(firm, 500) for firm in range(30)], build_table(summaries, world.models)

@@ -13,6 +13,7 @@ from fedrouter.numerics.chunked import multiply_rows, sum_chunks
 from fedrouter.numerics.clustering import compute_squared_norms, run_on_chunks
 from fedrouter.policy.builder.evidence import Evidence
 from fedrouter.policy.builder.regions import MIN_REGION_FIRM_COUNT, compute_spreads
+from fedrouter.policy.builder.shared_subjects import SharedSubject, add_shared_subjects, find_shared_subject
 
 # A direction is private if the firm with the third largest sum of squares has less than this share of the largest.
 _MIN_THIRD_FIRM_SHARE = 0.1
@@ -29,12 +30,13 @@ def remove_private_directions(evidence: Evidence, executor: Executor) -> Evidenc
     noise_limits = _NOISE_FACTOR * (np.sqrt(counts) + np.sqrt(dimension)) ** 2
     if len(counts) < MIN_REGION_FIRM_COUNT or noise_limits.min() >= centroid_count:
         return evidence
-    sampling_variances = np.zeros(len(counts))
-    np.maximum.at(sampling_variances, firms, compute_spreads(centroids, executor) / (dimension * evidence.sizes))
+    sampling_variances, subjects = np.zeros(len(counts)), list[SharedSubject]()
+    deviations = np.sqrt(compute_spreads(centroids, executor) / (dimension * evidence.sizes))
+    np.maximum.at(sampling_variances, firms, deviations**2)
     stops = np.cumsum(counts)
     for _ in range(_MAX_DIRECTIONS_PER_FIRM):
         mean, is_changed = _compute_mean(centroids, executor), False
-        filters, shares = _find_firm_directions(centroids, mean, counts, executor)
+        filters, shares, inverse = _find_firm_directions(centroids, mean, counts, executor)
         # The centroids of a small firm can be far noisier than the average one.
         min_shares = noise_limits * np.maximum(1 / centroid_count, sampling_variances * compute_squared_norms(filters))
         candidates = np.flatnonzero(shares > min_shares)
@@ -50,12 +52,26 @@ def remove_private_directions(evidence: Evidence, executor: Executor) -> Evidenc
                 if squares[firm] - peak > min_shares[firm] and np.count_nonzero(is_large) < MIN_REGION_FIRM_COUNT:
                     centroids, is_changed = centroids.copy() if centroids is evidence.centroids else centroids, True
                     rows = np.flatnonzero(is_large[firms])
-                    unit_scores = scores[rows] / np.linalg.norm(scores[rows])
+                    if subject := find_shared_subject(scores, deviations * np.linalg.norm(filters[firm]), firms, rows):
+                        subjects.append(subject)
+                    unit_scores = _fit_unit_scores(centroids[rows] - mean, scores[rows], inverse)
                     centroids[rows] -= np.outer(unit_scores, unit_scores @ (centroids[rows] - mean))
                     products[rows] = centroids[rows] @ filters[batch].T
         if not is_changed:
             break
+    add_shared_subjects(centroids, mean, subjects)
     return replace(evidence, centroids=centroids)
+
+
+def _fit_unit_scores(offsets: Array, scores: Array, inverse: Array) -> Array:
+    """Continue the power iteration on `offsets`, the centered centroids of all firms that have the direction.
+
+    A filter that is fitted to one of two firms partly cancels the other's scores, so a part of the phrase stays.
+    """
+    for _ in range(_ITERATION_COUNT):
+        scores = offsets @ (inverse @ (scores @ offsets))
+        scores /= np.linalg.norm(scores)
+    return scores
 
 
 def _compute_mean(centroids: Array, executor: Executor) -> Array:
@@ -63,10 +79,11 @@ def _compute_mean(centroids: Array, executor: Executor) -> Array:
     return (total / len(centroids)).astype(np.float32)
 
 
-def _find_firm_directions(centroids: Array, mean: Array, counts: Array, executor: Executor) -> tuple[Array, Array]:
+def _find_firm_directions(centroids: Array, mean: Array, counts: Array, executor: Executor) -> tuple[Array, ...]:
     """Return, per firm, the linear filter [D] of whose variance that firm has the largest share, and the share.
 
     `centroids` are sorted by firm, and `counts` are their numbers. The method is power iteration.
+    The last result is the inverse [D, D] of the scatter matrix.
     """
 
     def compute_scatter(rows: slice) -> Array:
@@ -89,4 +106,4 @@ def _find_firm_directions(centroids: Array, mean: Array, counts: Array, executor
         return filters, (filters * moments).sum(axis=1)
 
     filters, shares = zip(*run_on_chunks(iterate_firms, len(counts), executor, _BATCH_FIRM_COUNT), strict=True)
-    return np.concatenate(filters), np.concatenate(shares)
+    return np.concatenate(filters), np.concatenate(shares), inverse
