@@ -88,10 +88,11 @@ _SELECT_STATUS = select(_segments.c.name, *(_segments.c[field] for field in Segm
 @TOPIC.procedure("shared")
 def append_chunk(
     connection: Connection, name: str, content: bytes, status: SegmentStatus, expiry_ms: int, erasure_count: int,
-    keys: Collection[int] = (),
+    keys_by_offset: Mapping[int, Collection[int]] | None = None,
 ) -> SegmentStatus | None:  # fmt: skip
     """Store `content` if it continues the segment and ends at `status.size`. Return the segment's status.
 
+    `keys_by_offset` splits `content` into chunks at its ascending offsets, from 0, and gives their index keys.
     Return None, and change nothing, unless the caller has applied all `erasure_count` erasures to `content`.
     """
     if erasures.count_erasures(connection) != erasure_count:
@@ -103,12 +104,25 @@ def append_chunk(
     if stored.size != start or (stored.is_final and not status.is_final):
         return stored
     if content:
-        connection.execute(insert(_chunks), {"name": name, "start": start, "content": content})
-        bulk.insert_rows(connection, _keys, [(name, start, key) for key in bulk.convert_to_signed(keys)], "")
+        _insert_chunks(connection, name, start, memoryview(content), keys_by_offset or {0: ()})
     # A clock that was set back must not shorten the retention of the earlier records.
     latest_expiry_ms = case((_segments.c.expiry_ms > expiry_ms, _segments.c.expiry_ms), else_=expiry_ms)
     connection.execute(update(_segments).where(is_named).values(**status._asdict(), expiry_ms=latest_expiry_ms))
     return status
+
+
+def _insert_chunks(
+    connection: Connection, name: str, start: int, content: memoryview, keys_by_offset: Mapping[int, Collection[int]]
+) -> None:
+    chunks = [
+        {"name": name, "start": start + offset, "content": content[offset:end]}
+        for offset, end in itertools.pairwise([*keys_by_offset, len(content)])
+    ]
+    connection.execute(insert(_chunks), chunks)
+    rows = [
+        (name, start + offset, key) for offset, keys in keys_by_offset.items() for key in bulk.convert_to_signed(keys)
+    ]
+    bulk.insert_rows(connection, _keys, rows, "")
 
 
 @TOPIC.procedure("read")

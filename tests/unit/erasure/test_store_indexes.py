@@ -13,11 +13,14 @@ from fedrouter.firm_store import audit, decision_keys, erasures, usage
 from fedrouter.firm_store.core import FirmStore
 from fedrouter.firm_store.usage_erasure import UsageLabels
 from fedrouter.formats import erasure_log
+from fedrouter.formats.credentials import load_credentials
 from fedrouter.formats.erasure_log import ErasureEntry, create_erasure_entry, resolve_links, select_erased_records
 from fedrouter.formats.identifiers import get_short_decision_id, hash_short_decision_ids
 from fedrouter.formats.key_tree import ERASED_SEED, KeyTree, generate_key_tree
 from fedrouter.formats.usage import UsageRecord
+from fedrouter.router.audit.segments import HEADER_SIZE
 from fedrouter.router.erasure.records import GradeStore, select_unlabeled_records
+from fedrouter.router.settings import NodeSettings
 from fedrouter.router.shared_store import audit as uploads
 from fedrouter.router.shared_store import audit_erasure
 from fedrouter.router.shared_store.audit_erasure import StoredAuditStore
@@ -81,6 +84,24 @@ def test_erasure_reads_only_the_chunks_of_its_records_and_leaves_no_key(filled_s
     assert not store.run(audit.find_chunks, digests)
 
 
+def test_transaction_of_several_chunks_stores_each_with_its_own_keys(filled_store, tmp_path, postgres_database_url):
+    store, decisions = filled_store
+    (name,) = store.run(audit.list_segment_names, "")
+    path, new_name = tmp_path / "data" / "audit" / name, f"{'0' * 20}-0-5.audit"
+    content = path.rename(path.with_name(new_name)).read_bytes()[HEADER_SIZE:]
+    credentials, pacer = load_credentials(tmp_path / "credentials.json"), mock.Mock(count_chunks=lambda _: 3)
+    settings = NodeSettings(credentials=credentials, data_directory=tmp_path / "data", store_url=postgres_database_url)
+    with settings.store:
+        uploads.AuditUploader(settings, pacer=pacer).upload_segments()
+    assert [call.args[1] for call in pacer.record_chunk.call_args_list] == [12] * 6 + [8]
+    status, chunks = store.run(audit.load_segment, new_name)
+    starts = range(0, len(content), len(content) // 20)
+    assert status.is_final and chunks == {start: content[start : start + starts.step] for start in starts}
+    for matter in ("1", "8"):
+        found_starts = store.run(audit.find_chunks, create_erasure_entry({"matter": [matter]}).get_digests("matter"))
+        assert found_starts[new_name] == {starts[row // 4] for row, entry in enumerate(decisions) if entry[2] == matter}
+
+
 def test_search_for_unattributed_records_reads_those_without_the_erased_kind_of_label(filled_store):
     store, decisions = filled_store
     chunks = StoredAuditStore(store).read_chunks(select_unlabeled_records(create_erasure_entry({"matter": ["7"]})))
@@ -96,7 +117,7 @@ def test_any_erasure_zeroes_a_torn_record_that_has_lost_its_labels(filled_store)
     (name,) = store.run(audit.list_segment_names, "")
     status = store.run(audit.get_statuses, [name])[name]
     keys, new_name = uploads.create_key_lister(block.header)(0, content), f"{'0' * 20}-0-5.audit"
-    store.run(audit.append_chunk, new_name, content, status._replace(size=len(content)), 2**62, 0, keys)
+    store.run(audit.append_chunk, new_name, content, status._replace(size=len(content)), 2**62, 0, {0: keys})
     assert records.redact_records(create_erasure_entry({"query_id": [decisions[0][0]]})) == 1
     assert store.run(audit.load_segment, new_name)[1] == {0: bytes(len(content))}
 

@@ -46,10 +46,10 @@ class AuditBlock(NamedTuple):
         """Return the keys by which `list_selected_keys` finds this block."""
         values = self.get_label_values()
         patterns = _encode_patterns(*(values != 0))
-        unlabeled = self.records[(rows := np.flatnonzero(patterns != _FULLY_LABELED_PATTERN))]
-        has_query = (unlabeled["query"][:, : self.header.dimension] != QUERY_ZERO_POINT).any(axis=1)
-        has_query |= get_text_digests(unlabeled) != 0
-        keys = {*values[values != 0].tolist(), *patterns[rows[has_query]].tolist()}
+        has_query = (self.records["query"][:, : self.header.dimension] != QUERY_ZERO_POINT).any(axis=1)
+        has_query |= get_text_digests(self.records) != 0
+        unlabeled_patterns = np.flatnonzero(np.bincount(patterns[has_query])[:_FULLY_LABELED_PATTERN])
+        keys = {*values[values != 0].tolist(), *unlabeled_patterns.tolist()}
         return sorted(keys | {TORN_KEY} if self._list_torn_rows() else keys)
 
     def redact_record(self, row: int) -> None:

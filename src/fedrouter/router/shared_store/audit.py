@@ -131,12 +131,13 @@ class AuditUploader:
             self._upload_table(files.BlendedTable(*header.get_table_key()), expiry_ms)
         while stored != status and not (stored and (stored.is_final or stored.size > size)):
             start, start_time = stored.size if stored else 0, time.monotonic()
-            end = min(size, start + CHUNK_ROW_COUNT * record_size)
+            chunk_size = CHUNK_ROW_COUNT * record_size
+            end = min(size, start + chunk_size * (self._pacer.count_chunks(CHUNK_ROW_COUNT) if self._pacer else 1))
             content = self._read_records(segment, file, header, start, end) if header else b""
             if len(content) < end - start:
                 return  # The writer has removed records that it could not flush.
             new_status = status._replace(size=end, is_final=is_final and end == size)
-            keys = create_key_lister(header)(start, content) if header and content else []
+            keys = _list_chunk_keys(header, start, content, chunk_size) if header else {}
             arguments = segment.get_name(), content, new_status, expiry_ms, self._erasure_count, keys
             if (result := self._store.run(audit.append_chunk, *arguments)) is None:
                 self._erasure_count = exchange_erasures(self._store, self._directory)
@@ -185,6 +186,11 @@ class AuditUploader:
         if (entry := (key, (segment_expiry_ms // _DAY_MS + 1) * _DAY_MS)) not in self._stored_tables:
             store_audited_table(self._settings, *entry)
             self._stored_tables.add(entry)
+
+
+def _list_chunk_keys(header: SegmentHeader, start: int, content: bytes, chunk_size: int) -> dict[int, list[int]]:
+    list_keys, offsets = create_key_lister(header), range(0, len(content), chunk_size)
+    return {offset: list_keys(start + offset, content[offset : offset + chunk_size]) for offset in offsets}
 
 
 def create_key_lister(header: SegmentHeader) -> Callable[[int, bytes], list[int]]:

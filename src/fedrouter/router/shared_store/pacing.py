@@ -10,6 +10,8 @@ _BURST_SECONDS, _MAX_DELAY_SECONDS = 0.5, 2.0
 _MIN_CHUNK_ROW_COUNT = 1024
 # The weight of the earlier chunks in the measured rate, and the chunk that is assumed before the first.
 _DECAY, _INITIAL_ROW_COUNT, _INITIAL_SECONDS = 0.8, 4096, 0.04
+# A transaction takes the chunks that the store writes in this time, so that they share its round trips and its commit.
+_TRANSACTION_SECONDS, _MAX_TRANSACTION_CHUNK_COUNT = 0.1, 8
 
 
 class UploadPacer:
@@ -19,11 +21,18 @@ class UploadPacer:
         self._publish_rate = publish_rate
         self._row_count, self._seconds, self._stream_count = float(_INITIAL_ROW_COUNT), _INITIAL_SECONDS, 1
         self._stream_ids: set[str] = set()  # Those with a large chunk in the current upload.
+        self._may_join_chunks = False
+
+    def count_chunks(self, chunk_row_count: int) -> int:
+        """Return the number of chunks for the next transaction. After a slow or failed one, it is 1."""
+        chunk_count = int(_TRANSACTION_SECONDS * self._row_count / self._seconds / chunk_row_count)
+        return min(max(chunk_count, 1), _MAX_TRANSACTION_CHUNK_COUNT) if self._may_join_chunks else 1
 
     def record_chunk(self, stream_id: str, row_count: int, start_time: float) -> None:
         if row_count >= _MIN_CHUNK_ROW_COUNT:
             self._row_count = _DECAY * self._row_count + row_count
             self._seconds = _DECAY * self._seconds + time.monotonic() - start_time
+            self._may_join_chunks = time.monotonic() - start_time < 4 * _TRANSACTION_SECONDS
             self._stream_ids.add(stream_id)
             self._stream_count = max(self._stream_count, len(self._stream_ids))
             self._publish_rate(self._compute_rate())
@@ -31,6 +40,7 @@ class UploadPacer:
     def finish_upload(self, is_successful: bool) -> None:
         """A store that is down slows no batch."""
         self._stream_count, self._stream_ids = len(self._stream_ids) or self._stream_count, set()
+        self._may_join_chunks &= is_successful
         self._publish_rate(self._compute_rate() if is_successful else 0)
 
     def _compute_rate(self) -> int:
