@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from collections import deque
 from collections.abc import Awaitable, Generator
 
 import msgspec
@@ -32,6 +33,9 @@ _STEP_ROW_COUNT = 128
 _EMBEDDING_STEP_SIZE = 24 << 10
 # Larger slices and steps are faster, and are used while no single queries arrive.
 _LARGE_STEP_FACTOR = 4
+# Without single queries, a slice lasts three times as long as the iteration before it. So under overload, reading and
+# refusing requests takes at most a quarter of the time. See journal/lasting-overload.md.
+_LONG_SLICE_FACTOR, _MAX_SLICE_SECONDS = 6, 0.25
 # Batches earn this share of the time of all other work as credit. Otherwise single queries would starve them.
 _SLICE_SHARE = 0.25
 # A slice follows an iteration only if the credit is this many times the iteration's excess over an idle one. So slices
@@ -44,14 +48,16 @@ _IDLE_ITERATION_SECONDS = 50e-6
 _MAX_PIPELINED_WAITING_SIZE = 2 << 20
 _MAX_BURST_SIZE = 32 << 20
 
+Result = tuple[BatchDecision, list[bytes | memoryview]]
 # Yields between steps. A yielded awaitable must be complete before the next step.
-Steps = Generator[Awaitable[None] | None, None, tuple[BatchDecision, list[bytes | memoryview]]]
+Steps = Generator[Awaitable[None] | None, None, Result]
 
 
 class BatchRouter:
     def __init__(self, engine: DecisionEngine, queue: QueryQueue, counters: RequestCounters) -> None:
         self._engine, self._queue, self._counters = engine, queue, counters
-        self._slice_lock = asyncio.Lock()
+        # The future gets the batch's result, or what it must await before its next step.
+        self._runnable_batches: deque[tuple[Steps, asyncio.Future[Awaitable[None] | Result]]] = deque()
         self._sizes_by_task: dict[asyncio.Task[bytes], int] = {}
         self._burst_size = 0
         self._credit_seconds = 0.0
@@ -76,41 +82,53 @@ class BatchRouter:
         connection.reply_from_future(task)
 
     async def _run_steps(self, steps: Steps) -> bytes:
-        """All batches together get at most one slice per event-loop iteration, in turns."""
-        start_time = time.perf_counter()
-        try:
-            while True:
-                async with self._slice_lock:
-                    awaitable = self._run_slice(steps, await self._wait_for_slice())
-                if awaitable is not None:
-                    await awaitable
-        except StopIteration as stop:
-            batch, id_parts = stop.value
+        start_time, loop = time.perf_counter(), asyncio.get_running_loop()
+        while True:
+            if not self._runnable_batches:
+                loop.call_soon(self._try_slice, time.perf_counter())
+            self._runnable_batches.append((steps, future := loop.create_future()))
+            if isinstance(outcome := await future, tuple):
+                break
+            await outcome
+        batch, id_parts = outcome
         # Other batches are decided meanwhile, and share the next flush.
         await self._engine.flush_batch_async(batch)
         self._counters.count_duration(time.perf_counter() - start_time, 1)
         return _encode_batch_reply(batch, id_parts, self._engine.get_reply_headers(batch.table_version))
 
-    async def _wait_for_slice(self) -> float:
-        """Return the duration of the slice that may start now."""
-        while True:
-            pause_time = time.perf_counter()
-            await asyncio.sleep(0)
+    def _try_slice(self, pause_time: float) -> None:
+        """This runs once in each event-loop iteration while a batch is runnable."""
+        try:
             self._queue.flush_replies()
-            iteration_seconds = time.perf_counter() - pause_time
+            iteration_seconds = (start_time := time.perf_counter()) - pause_time
             self._credit_seconds += _SLICE_SHARE * iteration_seconds
             factor = self._get_step_factor()
             if factor > 1 or self._credit_seconds >= _CREDIT_FACTOR * (iteration_seconds - _IDLE_ITERATION_SECONDS):
-                return max(factor * _SLICE_SECONDS, 2 * _SLICE_SHARE * iteration_seconds)
-
-    def _run_slice(self, steps: Steps, slice_seconds: float) -> Awaitable[None] | None:
-        start_time = time.perf_counter()
-        try:
-            while (awaitable := next(steps)) is None and time.perf_counter() < start_time + slice_seconds:
-                pass
-            return awaitable
+                seconds = 2 * _SLICE_SHARE * iteration_seconds * (_LONG_SLICE_FACTOR if factor > 1 else 1)
+                self._run_slice(start_time + max(factor * _SLICE_SECONDS, min(seconds, _MAX_SLICE_SECONDS)))
+                self._credit_seconds = max(self._credit_seconds - (time.perf_counter() - start_time), 0)
         finally:
-            self._credit_seconds = max(self._credit_seconds - (time.perf_counter() - start_time), 0)
+            if self._runnable_batches:
+                asyncio.get_running_loop().call_soon(self._try_slice, time.perf_counter())
+
+    def _run_slice(self, end_time: float) -> None:
+        """A batch that ends leaves the rest of the slice to the next. One that uses it up goes to the queue's end."""
+        batches = self._runnable_batches
+        while batches:
+            steps, future = batches.popleft()
+            if future.cancelled():
+                continue
+            try:
+                while (awaitable := next(steps)) is None and time.perf_counter() < end_time:
+                    pass
+            except StopIteration as stop:
+                future.set_result(stop.value)
+            except Exception as error:
+                future.set_exception(error)
+            else:
+                batches.append((steps, future)) if awaitable is None else future.set_result(awaitable)
+            if time.perf_counter() >= end_time:
+                return
 
     def _get_step_factor(self) -> int:
         return 1 if self._queue.has_recent_queries() else _LARGE_STEP_FACTOR
