@@ -85,10 +85,10 @@ def run_load(
             bodies = (directory / f"{index}.bodies").read_bytes()
             if wrong_count := traffic.count_wrong_replies(indices, bodies, get_table_data):
                 raise AssertionError(f"{wrong_count} of {len(indices)} replies differ from the reference")
-    return _summarize_samples(np.concatenate(parts), seconds, traffic.batch_size)
+    return summarize_samples(np.concatenate(parts), seconds, traffic.batch_size)
 
 
-def _summarize_samples(samples, seconds, batch_size):
+def summarize_samples(samples, seconds, batch_size):
     is_served, is_shed = samples["status"] == 200, samples["status"] == 503
     is_timed = samples["scheduled"] >= WARM_UP_SECONDS
     end_times = samples["scheduled"] + samples["latency"] - WARM_UP_SECONDS
