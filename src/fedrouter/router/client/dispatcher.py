@@ -214,4 +214,5 @@ def _complete_future(future: "asyncio.Future[Any]", reply: object, error: FedRou
     if error is None:
         future.set_result(reply)
     else:
-        future.set_exception(error)
+        # The dispatcher's frames refer to the call and so to `future`. That cycle would keep the request's body.
+        future.set_exception(error.with_traceback(None))
