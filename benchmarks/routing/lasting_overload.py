@@ -169,18 +169,21 @@ def main():
     parser.add_argument("--requests", nargs="+", choices=list(_METHOD_NAMES), default=list(_METHOD_NAMES))
     parser.add_argument("--load-factor", type=float, default=3)
     parser.add_argument("--seconds", type=int, default=120)
+    parser.add_argument("--batch-size", type=int, default=256)
+    parser.add_argument("--max-text-length", type=int, help="short texts take the most time per byte")
     parser.add_argument("--connections", type=int, default=128, help="of the caller http")
     parser.add_argument("--busy-processes", type=int, default=3)
     parser.add_argument("--python", default=sys.executable, help="the node's interpreter, as of another release")
     arguments = parser.parse_args()
     with open_federation(arguments.texts) as federation:
         texts = sample_texts(arguments.texts, sample_queries(federation.world, 8192, _SEED, "topics"), _SEED)
+        texts = [text[: arguments.max_text_length] for text in texts]
         text_traffic = TextTraffic(texts, federation.embedder)
         traffic_by_name = {
             "texts": text_traffic,
             "vectors": Traffic(text_traffic.embeddings),
-            "text_batches": TextTraffic(texts, federation.embedder, 256),
-            "vector_batches": Traffic(text_traffic.embeddings, "raw"),
+            "text_batches": TextTraffic(texts, federation.embedder, arguments.batch_size),
+            "vector_batches": Traffic(text_traffic.embeddings, "raw", arguments.batch_size),
         }
         gc.freeze()
         gc.set_threshold(100_000)

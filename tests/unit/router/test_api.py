@@ -1,16 +1,21 @@
 """One worker's API on fake transports, so that tests control what happens between two event-loop iterations."""
 
 import asyncio
+import gc
 import json
+import weakref
 from types import SimpleNamespace
+from unittest import mock
 
+import numpy as np
 import pytest
 
 from fedrouter.embedders import estimate_token_count
 from fedrouter.errors import EmbeddingSpaceError
 from fedrouter.http.server.application import HttpLimits, ServerState
 from fedrouter.router.audit.reader import find_record
-from fedrouter.router.serving import batches
+from fedrouter.router.options import RouteOptions
+from fedrouter.router.serving import batch_backlog, batches
 from fedrouter.router.serving.api import RouterApi
 from fedrouter.router.state.counters import RequestCounters, create_counters
 from tests.support.cluster import wait_until
@@ -92,7 +97,7 @@ def test_query_overtakes_a_batch_which_then_restarts_on_the_new_table(publisher,
 
 
 def test_batches_beyond_the_waiting_limit_are_refused_until_the_others_end(router, monkeypatch):
-    monkeypatch.setattr(batches, "MAX_WAITING_BATCH_SIZE", 100)
+    monkeypatch.setattr(batch_backlog, "MAX_WAITING_BATCH_SIZE", 100)
 
     async def send_requests():
         send_request = create_sender(router)
@@ -111,8 +116,8 @@ def test_batches_beyond_the_waiting_limit_are_refused_until_the_others_end(route
 def test_lasting_overload_sheds_only_batches_with_a_request_behind_them(
     router, monkeypatch, max_burst_size, depth, expected_statuses
 ):
-    monkeypatch.setattr(batches, "_MAX_PIPELINED_WAITING_SIZE", 100)
-    monkeypatch.setattr(batches, "_MAX_BURST_SIZE", max_burst_size)
+    monkeypatch.setattr(batch_backlog, "_MAX_PIPELINED_WAITING_SIZE", 100)
+    monkeypatch.setattr(batch_backlog, "_MAX_BURST_SIZE", max_burst_size)
 
     async def send_requests(send_request, other_batch_count):
         other_clients = [send_request(b"/v1/route/batch", queries=TEXTS) for _ in range(other_batch_count)]
@@ -129,6 +134,69 @@ def test_lasting_overload_sheds_only_batches_with_a_request_behind_them(
         return await send_requests(send_request, 2), await send_requests(send_request, 0)
 
     assert asyncio.run(send_during_and_after_overload()) == (expected_statuses, [200] * depth)
+
+
+def test_equal_batches_end_in_order_and_a_small_one_overtakes_them(router):
+    async def send_requests():
+        send_request = create_sender(router)
+        clients = [send_request(b"/v1/route/batch", queries=texts) for texts in (*[TEXTS] * 8, TEXTS[:2])]
+        first_batch = await read_reply(clients[0])
+        is_answered = [bool(client.output) for client in clients]
+        return is_answered, [first_batch, *await asyncio.gather(*map(read_reply, clients[1:]))]
+
+    with mock.patch.object(router._get_engine(), "flush_batch_async", mock.AsyncMock()):
+        is_answered, replies = asyncio.run(send_requests())
+    sequences = [int(reply["first_decision_id"].rpartition("-")[2]) for reply in replies]
+    assert sequences == [*range(2, 8 * len(TEXTS), len(TEXTS)), 0]
+    assert is_answered == [True, *[False] * 7, True]
+    assert all(reply["models"] == get_expected_models(router, TEXTS) for reply in replies[:8])
+
+
+def test_batches_share_a_slice_in_proportion_to_the_iteration_before_it(router, monkeypatch):
+    clock = SimpleNamespace(seconds=1e9)
+    monkeypatch.setattr(batches, "time", SimpleNamespace(perf_counter=lambda: clock.seconds))
+    monkeypatch.setattr(batches, "_SLICE_SHARE", 0.25)
+
+    async def send_requests():
+        send_request = create_sender(router)
+        clients = [send_request(b"/v1/route/batch", queries=TEXTS[:5]) for _ in range(30)]
+        await asyncio.sleep(0)
+        clock.seconds += 0.01
+        await asyncio.sleep(0)
+        assert router._get_engine().audit_writer.next_sequence == 150
+        await asyncio.gather(*map(read_reply, clients))
+
+    asyncio.run(send_requests())
+
+
+@pytest.mark.parametrize("is_reset", [False, True])
+def test_batch_is_dropped_only_if_no_reply_can_reach_its_client(router, is_reset):
+    async def send_requests():
+        send_request = create_sender(router)
+        first_client, last_client = (send_request(b"/v1/route/batch", queries=TEXTS) for _ in range(2))
+        first_client.abort() if is_reset else first_client.connection.eof_received()
+        return await read_reply(last_client), first_client.get_statuses()
+
+    reply, statuses = asyncio.run(send_requests())
+    assert (reply["first_decision_id"].rpartition("-")[2], statuses) == (("0", []) if is_reset else ("600", [200]))
+
+
+def test_failed_batch_leaves_no_cycle_that_keeps_its_rows(router, monkeypatch):
+    def decode_rows(*arguments):
+        row_references.append(weakref.ref(rows := np.zeros((3, 256), np.float32)))
+        yield None
+        return rows, RouteOptions(), None, None
+
+    async def send_request():
+        return await read_reply(create_sender(router)(b"/v1/route/batch"))
+
+    row_references = []
+    monkeypatch.setattr(batches, "decode_json_batch", decode_rows)
+    gc.disable()
+    try:
+        assert "zero vector" in str(asyncio.run(send_request())) and row_references[0]() is None
+    finally:
+        gc.enable()
 
 
 @pytest.mark.parametrize(("cost_weight", "expected_status"), [(10, 200), (-1, 400)])

@@ -3,9 +3,11 @@
 import asyncio
 import contextlib
 import functools
+import gc
 import itertools
 import json
 import re
+import socket
 
 import msgspec
 import pytest
@@ -13,8 +15,9 @@ import pytest
 from fedrouter.errors import InvalidInputError, RetryLaterError
 from fedrouter.http.server.messages import encode_error_reply, encode_json_reply, encode_reply
 from fedrouter.policy.decision import Decision
-from fedrouter.router.client import AsyncRouterClient, async_connections
+from fedrouter.router.client import AsyncRouterClient, RouterClient, async_connections
 from fedrouter.router.client.async_connections import GROWTH_INTERVAL_SECONDS
+from fedrouter.router.client.wire import Request
 
 INVALID_COST_WEIGHT = 13
 NO_HEDGE_SECONDS = 60
@@ -338,3 +341,32 @@ def test_refused_batch_is_repeated_without_pipelining():
     batches, [connections] = run_client(send_batches, refuse_pipelined_batches, hedge_seconds=NO_HEDGE_SECONDS)
     assert len(batches) == sum(connections[0].read_counts) == 20
     assert all(max(connection.read_counts, default=0) <= 1 for connection in connections[1:])
+
+
+def test_call_that_times_out_in_the_queue_leaves_no_cycle_that_keeps_its_body():
+    async def use_client(client):
+        gc.collect()
+        gc.disable()
+        try:
+            await asyncio.gather(*(fail_call(client) for _ in range(100)))
+            return sum(isinstance(entry, Request) for entry in gc.get_objects())
+        finally:
+            gc.enable()
+
+    async def fail_call(client):
+        with contextlib.suppress(RetryLaterError):
+            await client.route_text_batch(["x" * 100_000] * 5)
+
+    gc.collect()
+    earlier_count = sum(isinstance(entry, Request) for entry in gc.get_objects())
+    assert run_client(use_client, lambda *_: None, timeout_seconds=0.2)[0] - earlier_count < 20
+
+
+def test_blocking_client_resets_the_connection_of_a_call_that_times_out():
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        client = RouterClient(f"http://127.0.0.1:{listener.getsockname()[1]}", "token", timeout_seconds=0.5)
+        with pytest.raises(RetryLaterError):
+            client.route_text_batch(["text"])
+        with listener.accept()[0] as connection, pytest.raises(ConnectionResetError):
+            while connection.recv(4096):
+                pass

@@ -532,7 +532,7 @@ def test_batches_of_a_server_share_flushes_and_are_durable_before_their_replies(
         body, headers = create_embeddings(4).tobytes(), {b"content-type": b"application/octet-stream"}
         head = RequestHead(b"POST", b"/v1/route/batch", b"dimension=256", headers, len(body), True, False)
         for _ in range(20):
-            batches.add_request(SimpleNamespace(reply_from_future=tasks.append), head, body)
+            batches.add_request(mock.Mock(reply_from_future=tasks.append, is_lost=bool), head, body)
         for task in tasks:
             task.add_done_callback(lambda _: reply_sizes.append(max(flushed_sizes, default=0)))
         return await asyncio.gather(*tasks)

@@ -31,6 +31,9 @@ class HttpConnection(Protocol):
     def has_pipelined_input(self) -> bool:
         """Return whether the start of a later request is waiting for the deferred reply."""
 
+    def is_lost(self) -> bool:
+        """Return whether no reply can reach the client. One that has only shut down its output still gets replies."""
+
     def reply_from_future(self, future: "asyncio.Future[bytes]") -> None:
         """Defer the reply until `future` has it or has failed. A disconnect does not cancel `future`."""
 

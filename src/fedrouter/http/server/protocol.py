@@ -156,6 +156,9 @@ class HttpProtocol(asyncio.Protocol):
     def has_pipelined_input(self) -> bool:
         return bool(self._buffer.lstrip(b"\r\n"))
 
+    def is_lost(self) -> bool:
+        return self._transport.is_closing()
+
     def reply_from_future(self, future: "asyncio.Future[bytes]") -> None:
         self.defer_reply()
         future.add_done_callback(self._finish_future)

@@ -1,9 +1,11 @@
 """`RouterClient`: the blocking client."""
 
+import contextlib
 import os
 import select
 import socket
 import ssl
+import struct
 import threading
 import time
 from collections.abc import Callable, Generator, Iterable, Mapping
@@ -49,6 +51,14 @@ class _Attempt:
     def close(self) -> None:
         if self.connection is not None:
             self.connection.stream.close()
+
+    def abort(self) -> None:
+        """A reset, unlike the end of the stream, tells the node that it need not decide the request."""
+        self.exchange.close()
+        if self.connection is not None:
+            with contextlib.suppress(OSError):
+                self.connection.stream.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        self.close()
 
     def _exchange(self, content: bytes, tls_context: ssl.SSLContext | None) -> Exchange:
         connection = self.connection or (yield from self._connect(tls_context))
@@ -254,5 +264,4 @@ class RouterClient(NodePool):
                         return call.reply
         finally:
             for attempt in waiting_attempts.values():
-                attempt.exchange.close()
-                attempt.close()
+                attempt.abort()

@@ -2,8 +2,8 @@
 
 import asyncio
 import time
-from collections import deque
 from collections.abc import Awaitable, Generator
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -14,7 +14,7 @@ from fedrouter.http.server.connection import HttpConnection
 from fedrouter.http.server.messages import RequestHead, get_json_head
 from fedrouter.policy.decision import BatchDecision
 from fedrouter.router.engine import DecisionEngine
-from fedrouter.router.messages import MAX_WAITING_BATCH_SIZE
+from fedrouter.router.serving.batch_backlog import BatchBacklog
 from fedrouter.router.serving.batch_decoding import (
     decode_json_batch,
     decode_query_options,
@@ -42,59 +42,64 @@ _SLICE_SHARE = 0.25
 # follow the shortest iterations, and never prolong a burst of single queries.
 _CREDIT_FACTOR = 8
 _IDLE_ITERATION_SECONDS = 50e-6
-# A pipelined backlog waits in the senders' buffers, where MAX_WAITING_BATCH_SIZE cannot count it. So this limit
-# applies to a batch with another request behind it, once more than _MAX_BURST_SIZE has arrived since no batch was
-# unfinished.
-_MAX_PIPELINED_WAITING_SIZE = 2 << 20
-_MAX_BURST_SIZE = 32 << 20
+# Batches run in the order of their arrival, so few hold their rows in memory at once. One slice in this many starts
+# with the smallest, so that those need not wait for a large one or a backlog.
+_SMALLEST_FIRST_INTERVAL = 4
 
 Result = tuple[BatchDecision, list[bytes | memoryview]]
 # Yields between steps. A yielded awaitable must be complete before the next step.
 Steps = Generator[Awaitable[None] | None, None, Result]
+# The result of the steps, or what they must await.
+Outcome = Result | Awaitable[None]
+
+
+class _RunnableBatch(NamedTuple):
+    body_size: int
+    connection: HttpConnection
+    steps: Steps
+    future: "asyncio.Future[Outcome]"
 
 
 class BatchRouter:
     def __init__(self, engine: DecisionEngine, queue: QueryQueue, counters: RequestCounters) -> None:
         self._engine, self._queue, self._counters = engine, queue, counters
-        # The future gets the batch's result, or what it must await before its next step.
-        self._runnable_batches: deque[tuple[Steps, asyncio.Future[Awaitable[None] | Result]]] = deque()
-        self._sizes_by_task: dict[asyncio.Task[bytes], int] = {}
-        self._burst_size = 0
-        self._credit_seconds = 0.0
+        self._backlog = BatchBacklog()
+        self._runnable_batches: dict[_RunnableBatch, None] = {}
+        self._slice_count, self._credit_seconds = 0, 0.0
 
     def add_request(self, connection: HttpConnection, head: RequestHead, body: bytes | memoryview) -> None:
-        sizes = self._sizes_by_task.values()
-        if (waiting_size := sum(sizes) - max(sizes, default=0)) > MAX_WAITING_BATCH_SIZE:
+        if self._backlog.is_full():
             connection.send_reply(self._queue.refuse_requests(1))
             return
-        self._burst_size = len(body) + (self._burst_size if sizes else 0)
-        is_overloaded = waiting_size > _MAX_PIPELINED_WAITING_SIZE and self._burst_size > _MAX_BURST_SIZE
+        is_overloaded = self._backlog.is_overloaded(len(body))
 
         async def create_reply() -> bytes:
             # The connection reads the start of its next request only after this handler has returned.
             if is_overloaded and connection.has_pipelined_input():
                 return self._queue.refuse_requests(1)
-            return await self._run_steps(self._route_batch(head, memoryview(body)))
+            reply = await self._run_steps(len(body), connection, self._route_batch(head, memoryview(body)))
+            self._backlog.count_answered_size(len(body))
+            return reply
 
-        task = asyncio.create_task(create_reply())
-        self._sizes_by_task[task] = len(body)
-        task.add_done_callback(self._sizes_by_task.pop)
+        self._backlog.add_task(task := asyncio.create_task(create_reply()), len(body))
         connection.reply_from_future(task)
 
-    async def _run_steps(self, steps: Steps) -> bytes:
-        start_time, loop = time.perf_counter(), asyncio.get_running_loop()
-        while True:
-            if not self._runnable_batches:
-                loop.call_soon(self._try_slice, time.perf_counter())
-            self._runnable_batches.append((steps, future := loop.create_future()))
-            if isinstance(outcome := await future, tuple):
-                break
+    async def _run_steps(self, body_size: int, connection: HttpConnection, steps: Steps) -> bytes:
+        start_time = time.perf_counter()
+        while not isinstance(outcome := await self._queue_steps(body_size, connection, steps), tuple):
             await outcome
         batch, id_parts = outcome
         # Other batches are decided meanwhile, and share the next flush.
         await self._engine.flush_batch_async(batch)
         self._counters.count_duration(time.perf_counter() - start_time, 1)
         return _encode_batch_reply(batch, id_parts, self._engine.get_reply_headers(batch.table_version))
+
+    def _queue_steps(self, body_size: int, connection: HttpConnection, steps: Steps) -> "asyncio.Future[Outcome]":
+        loop = asyncio.get_running_loop()
+        if not self._runnable_batches:
+            loop.call_soon(self._try_slice, time.perf_counter())
+        self._runnable_batches[_RunnableBatch(body_size, connection, steps, future := loop.create_future())] = None
+        return future
 
     def _try_slice(self, pause_time: float) -> None:
         """This runs once in each event-loop iteration while a batch is runnable."""
@@ -112,21 +117,17 @@ class BatchRouter:
                 asyncio.get_running_loop().call_soon(self._try_slice, time.perf_counter())
 
     def _run_slice(self, end_time: float) -> None:
-        """A batch that ends leaves the rest of the slice to the next. One that uses it up goes to the queue's end."""
-        batches = self._runnable_batches
-        while batches:
-            steps, future = batches.popleft()
-            if future.cancelled():
-                continue
-            try:
-                while (awaitable := next(steps)) is None and time.perf_counter() < end_time:
-                    pass
-            except StopIteration as stop:
-                future.set_result(stop.value)
-            except Exception as error:
-                future.set_exception(error)
-            else:
-                batches.append((steps, future)) if awaitable is None else future.set_result(awaitable)
+        """A batch that ends leaves the rest of the slice to the next."""
+        self._slice_count, batches = self._slice_count + 1, list(self._runnable_batches)
+        if self._slice_count % _SMALLEST_FIRST_INTERVAL == 0:
+            batches.sort(key=lambda batch: batch.body_size)
+        for batch in batches:
+            if batch.connection.is_lost():
+                batch.future.cancel()
+            if not batch.future.done():
+                _run_batch(batch, end_time)
+            if batch.future.done():
+                del self._runnable_batches[batch]
             if time.perf_counter() >= end_time:
                 return
 
@@ -165,6 +166,20 @@ class BatchRouter:
                 if result is not None:
                     return result
                 yield None
+
+
+def _run_batch(batch: _RunnableBatch, end_time: float) -> None:
+    try:
+        while (awaitable := next(batch.steps)) is None:
+            if time.perf_counter() >= end_time:
+                return
+    except StopIteration as stop:
+        batch.future.set_result(stop.value)
+    except Exception as error:
+        # This frame refers to the future, and that cycle would keep the batch's arrays.
+        batch.future.set_exception(error.with_traceback(error.__traceback__ and error.__traceback__.tb_next))
+    else:
+        batch.future.set_result(awaitable)
 
 
 def _encode_batch_reply(batch: BatchDecision, id_parts: list[bytes | memoryview], headers: bytes) -> bytes:
