@@ -132,7 +132,46 @@ The last two have [since been traced and changed](table-hold.md#the-stall-during
 The niceness of 10 was meant to protect decisions. It did not lower their p99 (59 ms before and 76 after, with a busy client), and it made the largest clients wait for the core
 for as long as they computed. Client and node should not share one core.
 
-## Why there was no third run
+## Why release 0.4.0 had no third run
 
 [The first upload](first-round.md) later became 2.3 times faster, its blend stopped reading the log, a node's switch stopped stalling its loop, and [the atoms](atom-groups.md) changed. One machine could measure
 each of those, and the changes to the protocol only spare the coordinator requests. So the figures above, including the regret, are those of a development build, and the manual does not present them as current.
+
+## Before the work on 0.5.0: four firms on one machine
+
+The second table was outdated, so the same job first ran with four firms of 0.2 to 1.5 million texts, each on one core, at 400 decisions a second. The machine was busy with other work.
+
+| Phase | Limit, s | Half | 90% | Last | Computing | Waiting for the core | Disk | Network | Asleep | Finished | The last machine, and its seconds in those states |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| first: upload | 3.4 | 22.5 | 44.2 | 52.7 | 48% | 8% | 0% | 0% | 0% | 44% | 1,496,246 rows, speed 1.01: 46.9/5.6/0.0/0.2/0.0 |
+| first: build |  |  |  | 0.9 | 1.1 CPU s |  |  |  |  |  |  |
+| first: table served | 0.0 | 0.8 | 0.9 | 0.9 |  |  |  |  |  |  |  |
+| first: blend | 0.0 | 0.3 | 0.3 | 0.4 | 37% | 7% | 4% | 47% | 0% | 6% | 202,389 rows, speed 1.03: 0.2/0.0/0.0/0.2/0.0 |
+| **first: in all** |  |  |  | **54.1** |  |  |  |  |  |  |  |
+| 1% new: upload | 0.0 | 1.4 | 2.4 | 2.7 | 33% | 25% | 0% | 6% | 1% | 36% | 1,496,246 rows, speed 1.01: 1.4/1.0/0.0/0.2/0.0 |
+| 1% new: build |  |  |  | 1.7 | 1.4 CPU s |  |  |  |  |  |  |
+| 1% new: table served | 0.0 | 1.2 | 1.4 | 1.5 |  |  |  |  |  |  |  |
+| 1% new: blend | 0.0 | 0.5 | 0.7 | 0.8 | 29% | 21% | 0% | 32% | 0% | 18% | 1,496,246 rows, speed 1.01: 0.3/0.1/0.0/0.3/0.0 |
+| **1% new: in all** |  |  |  | **5.1** |  |  |  |  |  |  |  |
+| unchanged: upload | 0.0 | 0.3 | 0.3 | 0.3 | 34% | 16% | 0% | 32% | 4% | 14% | 1,496,246 rows, speed 1.01: 0.1/0.1/0.0/0.1/0.0 |
+| unchanged: build |  |  |  | 2.2 | 2.9 CPU s |  |  |  |  |  |  |
+| unchanged: table served | 0.0 | 0.9 | 1.0 | 1.0 |  |  |  |  |  |  |  |
+| unchanged: blend | 0.0 | 0.3 | 0.3 | 0.3 | 31% | 16% | 0% | 39% | 4% | 10% | 694,487 rows, speed 0.99: 0.1/0.1/0.0/0.2/0.0 |
+| **unchanged: in all** |  |  |  | **3.0** |  |  |  |  |  |  |  |
+
+| Decisions | Count | p50, ms | p99 | p99.9 | Longest |
+| --- | --- | --- | --- | --- | --- |
+| All | 23,046 | 4.0 | 15.3 | 173.4 | 279.2 |
+| Client idle | 21,393 | 4.0 | 14.7 | 173.4 | 279.2 |
+| Client busy | 1,653 | 3.7 | 20.3 | 32.5 | 34.9 |
+
+The largest upload took 31 CPU µs a row. Four firms show nothing of the coordinator, the uplink or the build at full size.
+
+## Third run
+
+The questions, which one machine cannot answer:
+
+1. Once a row, a build and a node's switch are cheaper, what bounds each round when 400 real clients and nodes arrive together?
+2. What do the others wait for when one of two coordinators and 80 firms freeze during the uploads, with their connections open, and which decisions are the slowest then?
+
+The cluster is that of the second run, plus one machine for the second coordinator. The first question uses one coordinator with SQLite, as before. The second repeats the job on the same logs, with two coordinators on one PostgreSQL.
