@@ -83,11 +83,14 @@ def check_answer(request, body, is_routed):
 
 
 async def send_requests(port, requests, rate, is_routed, seed):
-    """Return the added µs of each answer, the µs of each token's delay, and the µs until each refusal."""
-    loop, added, delays, refusals, idle_callers = asyncio.get_running_loop(), [], [], [], []
+    """Return the added µs of each answer and the µs until each refusal, by index, and the µs of each token's delay.
+
+    `rate` is one number, or one for each request.
+    """
+    loop, added, delays, refusals, idle_callers = asyncio.get_running_loop(), {}, [], {}, []
     heads = [encode_head("/v1/chat/completions", secret) for secret in generate_keys()[1]]
 
-    async def send_request(request, scheduled_stamp):
+    async def send_request(index, request, scheduled_stamp):
         while idle_callers and idle_callers[-1].transport.is_closing():
             idle_callers.pop()
         if idle_callers:
@@ -98,32 +101,32 @@ async def send_requests(port, requests, rate, is_routed, seed):
         status, body, max_delay = await caller.fetch_reply(content)
         idle_callers.append(caller)
         if status == 503:
-            refusals.append(get_stamp() - scheduled_stamp)
+            refusals[index] = get_stamp() - scheduled_stamp
             return
         assert status == 200, (status, body[:300])
-        added.append(check_answer(request, body, is_routed) - scheduled_stamp + max_delay)
+        added[index] = check_answer(request, body, is_routed) - scheduled_stamp + max_delay
 
     stamps = get_stamp() + np.random.default_rng(seed).exponential(1e6 / rate, len(requests)).cumsum().astype(int)
     async with asyncio.TaskGroup() as tasks:
-        for request, stamp in zip(requests, stamps.tolist(), strict=True):
+        for index, (request, stamp) in enumerate(zip(requests, stamps.tolist(), strict=True)):
             await asyncio.sleep(max(stamp - get_stamp(), 0) / 1e6)
-            tasks.create_task(send_request(request, stamp))
+            tasks.create_task(send_request(index, request, stamp))
     for caller in idle_callers:
         caller.transport.close()
-    return added, delays, refusals
+    return added, refusals, delays
 
 
 def measure_proxy(proxy, requests, rate, seed):
     process = getattr(proxy, "process", None)
     start_seconds = process and get_cpu_seconds(process.pid)
     gc.disable()
-    added, delays, refusals = uvloop.run(
+    added, refusals, delays = uvloop.run(
         send_requests(httpx.URL(proxy.url).port, requests, rate, hasattr(proxy, "data_directory"), seed)
     )
     gc.enable()
     time.sleep(1.2)  # A gateway moves its last records into the store.
     figures = {"cpu": 1000 * (get_cpu_seconds(process.pid) - start_seconds) / len(added)} if process else {}
-    figures |= dict(zip(("added_p50", "added_p99"), np.percentile(added, (50, 99)) / 1000, strict=True))
+    figures |= dict(zip(("added_p50", "added_p99"), np.percentile([*added.values()], (50, 99)) / 1000, strict=True))
     token_names = "token_p50", "token_p99.9", "token_max"
     figures |= dict(zip(token_names, np.percentile(delays, (50, 99.9, 100)) / 1000, strict=True))
     return figures | {"refused": len(refusals)}

@@ -1,6 +1,7 @@
 """An upstream that answers at a model's pace, on raw sockets. It prints its port.
 
 Each answer repeats the `seed` of its request. Each part of it has the time at which it was sent, after `STAMP_MARK`.
+A request without a body gets the number of the others.
 """
 
 import asyncio
@@ -54,6 +55,8 @@ _ARGUMENT_CHUNK = frame_chunk(encode_event({"tool_calls": [{"index": 0, "functio
 
 
 class Connection(asyncio.Protocol):
+    request_count = 0
+
     def __init__(self, steps_by_ms):
         self._steps_by_ms, self._parts = steps_by_ms, []
         self.on_body = self._parts.append
@@ -65,6 +68,9 @@ class Connection(asyncio.Protocol):
     def on_message_complete(self):
         body, stamp = b"".join(self._parts), get_stamp()
         self._parts.clear()
+        if not body:
+            return self._transport.write(b"HTTP/1.1 200 OK\r\ncontent-length: 16\r\n\r\n%16d" % self.request_count)
+        Connection.request_count += 1
         number, is_stream = int(_find_seed(body, 0, 100)[1]), _find_stream(body, 0, 100)
         message = {"role": "assistant", "content": format_receipt(number, stamp) + _STAMP}
         if body.find(b'"tools"', 0, 300) > 0:
