@@ -11,7 +11,7 @@ gap.
 unfinished import is a gap in the report.
 
 On a loaded machine, `python -m benchmarks.gateway.store_join` moved 7.2 million totals, ten times the earlier limit, in 459 s with a peak of 94 MiB. The report of one month
-with 600,000 of them took 27 s and 1.4 GiB, because it holds a row for each.
+with 600,000 of them took 27 s and 1.4 GiB, which is [a bug of its own](bug-report-memory.md).
 
 **Cost.** Requests with a budget on the joining node wait until its totals have moved.
 

@@ -1,5 +1,6 @@
 """`fedrouter gateway`: run the gateway, report its spend, or run simulated models to try it with."""
 
+import codecs
 import contextlib
 import os
 import signal
@@ -11,7 +12,15 @@ import typer
 from msgspec.structs import asdict, replace
 
 from fedrouter.cli import gateway_keys
-from fedrouter.cli.output import CredentialsOption, JsonOption, StoreUrlOption, format_value, print_result, print_start
+from fedrouter.cli.output import (
+    CredentialsOption,
+    JsonOption,
+    StoreUrlOption,
+    format_value,
+    print_paged_json,
+    print_result,
+    print_start,
+)
 from fedrouter.cli.router import HostOption, PortOption, TlsCertificateOption, TlsKeyOption, TokenFileOption
 from fedrouter.errors import ConflictError
 from fedrouter.formats.files import write_file_atomically
@@ -85,7 +94,8 @@ def report_spend(
 
     report = create_report(data_directory, month or get_month(time.time()), baseline_model, store_url)
     if csv_path is not None:
-        write_file_atomically(csv_path, report.format_csv().encode("utf-8-sig"))  # Excel needs the byte order mark.
+        # Excel needs the byte order mark.
+        write_file_atomically(csv_path, codecs.iterencode(report.iterate_csv(), "utf-8-sig"))
     with FirmStore(store_url, data_directory) as store:
         reader = UsageReader(store, data_directory, report.month)
         findings, recipients = reader.read_findings(), reader.read_recipients(client) if client else None
@@ -99,8 +109,11 @@ def report_spend(
     if recipients is not None:
         sections.append(format_value(format_recipients(recipients) or "No call is recorded under that client."))
     sections += search.describe_results() if search else []
-    result = asdict(report) | asdict(findings) | {"recipients": recipients, "client_search": search}
-    print_result(result, as_json, "\n\n".join(sections))
+    if as_json:
+        fields = asdict(report) | asdict(findings) | {"recipients": recipients, "client_search": search}
+        print_paged_json(fields | {"rows": report.rows.iterate_pages()})
+    else:
+        print_result(None, False, "\n\n".join(sections))
 
 
 @app.command("end-gap")

@@ -2,6 +2,7 @@
 
 import contextlib
 import sys
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import Annotated, Any
 
@@ -38,6 +39,20 @@ def print_result(result: object, as_json: bool, text: str | None = None) -> None
     if as_json:
         text = msgspec.json.encode(value).decode()
     print(format_value(value) if text is None else text, flush=True)
+
+
+def print_paged_json(fields: Mapping[str, object]) -> None:
+    """Print one object. A value that is an iterator yields the nonempty pages of an array."""
+    encode = msgspec.json.Encoder(enc_hook=_convert_value).encode
+    for field_index, (name, value) in enumerate(fields.items()):
+        print("," if field_index else "{", encode(name).decode(), ":", sep="", end="")
+        if isinstance(value, Iterator):
+            print(end="[")
+            sys.stdout.writelines("," * bool(index) + encode(page)[1:-1].decode() for index, page in enumerate(value))
+            print(end="]")
+        else:
+            print(end=encode(value).decode())
+    print("}", flush=True)
 
 
 def print_start(result: object, as_json: bool) -> None:

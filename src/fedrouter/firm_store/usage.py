@@ -5,6 +5,7 @@ insert of a decision ID adds to the sums. See journal/usage-in-the-store.md.
 """
 
 import collections
+import itertools
 import time
 import zlib
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
@@ -22,6 +23,7 @@ from sqlalchemy import (
     Engine,
     Executable,
     Index,
+    Result,
     Table,
     Text,
     case,
@@ -58,6 +60,7 @@ LABEL_PREFIXES = tuple(f"substr({name}, 1, {LABEL_PREFIX_LENGTH})" for name in (
 # A month follows it. Without one, the state is imported or from release 0.4.0, and precedes all months.
 BUDGET_DOCUMENT_NAME = "budget"
 _SHARD_COUNT = 8
+_TOTALS_PAGE_ROW_COUNT = 10_000
 _PRICES_PREFIX = "prices "
 _COLUMN_TYPES: dict[object, type[Any]] = {
     **dict.fromkeys((int, int | None), BigInteger),
@@ -344,27 +347,34 @@ def list_records(connection: Connection, after_id: str, max_count: int) -> list[
 
 @TOPIC.procedure("read", LONG_TIMEOUT_SECONDS)
 def select_totals(
-    connection: Connection, periods: Collection[str] | None, local_records: Sequence[UsageRecord] = ()
-) -> tuple[list[Sequence[Any]], list[UsageTotal]]:
-    """Return the rows, and the totals of those `local_records` that the store lacks. None selects all periods.
+    connection: Connection, periods: Collection[str] | None, local_records: Sequence[UsageRecord],
+    convert_page: Callable[[list[UsageTotal]], object],
+) -> list[Any]:  # fmt: skip
+    """Return the converted pages of one snapshot. None selects all periods. Several totals can have the same keys.
 
-    The caller merges them, which for a large month would outlast the transaction.
+    The last page has the totals of those `local_records` that the store lacks.
     """
     statement = select(*(totals.c[name] for name in (*KEY_NAMES, *SUM_NAMES)))
     if periods is not None:
         statement = statement.where(bulk.is_in(connection, totals.c.period, periods))
-    rows, additions = sum_missing_records(connection, statement, local_records)
-    return rows, [total for total in additions if periods is None or total.period in periods]
+
+    def convert_pages(result: Result[Any]) -> list[Any]:
+        return [convert_page(list(itertools.starmap(UsageTotal, rows))) for rows in result.partitions()]
+
+    statement = statement.execution_options(yield_per=_TOTALS_PAGE_ROW_COUNT)
+    pages, additions = sum_missing_records(connection, statement, local_records, convert_pages)
+    return [*pages, convert_page([total for total in additions if periods is None or total.period in periods])]
 
 
 def sum_missing_records(
-    connection: Connection, statement: Executable, local_records: Sequence[UsageRecord]
-) -> tuple[list[Sequence[Any]], list[UsageTotal]]:
+    connection: Connection, statement: Executable, local_records: Sequence[UsageRecord],
+    read_result: Callable[[Result[Any]], list[Any]] = list,
+) -> tuple[list[Any], list[UsageTotal]]:  # fmt: skip
     """Return the rows of `statement`, and the totals of those `local_records` that the store lacked when it ran."""
     missing_records = _index_records(local_records, lambda: get_erased_set(connection))
     while True:
         stored_ids = {record.decision_id for record in find_records(connection, missing_records)}
-        rows: list[Sequence[Any]] = list(connection.execute(statement).all())
+        rows = read_result(connection.execute(statement))
         # In PostgreSQL, each statement sees the commits before it.
         if len(find_records(connection, missing_records)) == len(stored_ids):
             return rows, sum_records(record for key, record in missing_records.items() if key not in stored_ids)

@@ -74,7 +74,7 @@ def create_volatile_directory() -> Path:
 
 
 def write_file_atomically(
-    path: PathLike, content: bytes | memoryview, mode: int = 0o600, *, template: Path | None = None
+    path: PathLike, content: bytes | memoryview | Iterator[bytes], mode: int = 0o600, *, template: Path | None = None
 ) -> None:
     """Replace `path` so that a crash leaves the old or the new content, and a return means it is durable.
 
@@ -84,7 +84,7 @@ def write_file_atomically(
     descriptor, temporary_path = tempfile.mkstemp(dir=target.parent, prefix=f".{target.name}.", suffix=".tmp")
     try:
         with os.fdopen(descriptor, "wb") as file:
-            file.write(content)
+            file.writelines(content if isinstance(content, Iterator) else [content])
             file.flush()
             if template:
                 _copy_permissions(template, descriptor)

@@ -24,7 +24,7 @@ def test_csv_has_no_formula_with_either_delimiter(tmp_path, delimiter):
     with FirmStore(None, tmp_path) as store:
         records = [create_record(f"d-{label}", 1.0, client=label, time=MARCH_TIME) for label in labels]
         write_records(store, tmp_path, records)
-    text = create_report(tmp_path, "2026-03").format_csv()
+    text = "".join(create_report(tmp_path, "2026-03").iterate_csv())
     cells = [cell for row in csv.reader(io.StringIO(text), delimiter=delimiter) for cell in row]
     assert not [cell for cell in cells if cell.lstrip().startswith(tuple("=+-@"))]
     assert "Acme; Beta" in text

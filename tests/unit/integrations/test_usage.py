@@ -123,7 +123,7 @@ def test_report_sums_one_month(directory, store_url):
     assert [(row.model, row.request_count, row.cost) for row in report.models] == [("large", 1, 3), ("small", 2, 0.75)]
     assert {row.client: row.saving for row in report.clients} == pytest.approx({"=<b>Beta": 0, "": 1, "Acme": 0.8})
     assert (report.total.cost, report.total.estimated_count) == (3.75, 1)
-    assert next(csv.DictReader(io.StringIO(report.format_csv())))["client"] == "'=<b>Beta"
+    assert next(csv.DictReader(io.StringIO("".join(report.iterate_csv()))))["client"] == "'=<b>Beta"
     with FirmStore(store_url, directory) as store:
         assert "=&lt;b&gt;Beta" in render_page(UsageReader(store, directory, "2027-2").read_overview("large", None))
     # "small" has no prices. Its requests have as many tokens as the one of "large".
@@ -208,7 +208,7 @@ def test_totals_keep_callers_providers_and_each_graders_grade(recorder, firm_sto
         (day, "refused", "", "", 0): (1, 0, 0, 0),
     }
     assert firm_store.run(usage.get_spend, month) == dict.fromkeys(("firm", "user:ann", "team:tax", "key:k1"), 2)
-    (row,) = csv.DictReader(io.StringIO(create_report(tmp_path, month, store_url=store_url).format_csv()))
+    (row,) = csv.DictReader(create_report(tmp_path, month, store_url=store_url).iterate_csv())
     assert (row["user"], row["request_count"]) == ("ann", "1")
 
 

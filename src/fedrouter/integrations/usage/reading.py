@@ -1,8 +1,9 @@
 """Reads usage from the firm store together with a data directory's logs, and moves those into the store."""
 
 import itertools
-from collections.abc import Collection, Iterator
+from collections.abc import Callable, Collection, Iterator
 from pathlib import Path
+from typing import TypeVar
 
 from fedrouter.firm_store import usage
 from fedrouter.firm_store.core import STORE_FILE_NAME, FirmStore
@@ -13,6 +14,8 @@ from fedrouter.integrations.usage.call_log import open_logs
 from fedrouter.integrations.usage.joining import list_joining_gaps, move_lone_usage, open_lone_store
 from fedrouter.integrations.usage.migration import migrate_records, read_earlier_records
 from fedrouter.integrations.usage.shipping import ship_log
+
+PageT = TypeVar("PageT")
 
 
 def move_earlier_usage(store: FirmStore, data_directory: Path) -> Iterator[None]:
@@ -29,12 +32,18 @@ def ship_logs(store: FirmStore, data_directory: Path) -> None:
             ship_log(store, files)
 
 
-def list_totals(store: FirmStore, data_directory: Path | None, periods: Collection[str] | None) -> list[UsageTotal]:
+def read_totals(
+    store: FirmStore, data_directory: Path | None, periods: Collection[str] | None,
+    convert_page: Callable[[list[UsageTotal]], PageT],
+) -> list[PageT]:  # fmt: skip
     """Apart from converting the files of release 0.3, this writes nothing, so it works on a full disk."""
     for _ in migrate_records(store, data_directory) if data_directory else ():
         pass
-    rows, additions = store.run(usage.select_totals, periods, read_logged_records(data_directory))
-    return merge_totals(itertools.chain(itertools.starmap(UsageTotal, rows), additions))
+    return store.run(usage.select_totals, periods, read_logged_records(data_directory), convert_page)
+
+
+def list_totals(store: FirmStore, data_directory: Path | None, periods: Collection[str] | None) -> list[UsageTotal]:
+    return merge_totals(itertools.chain.from_iterable(read_totals(store, data_directory, periods, list)))
 
 
 def list_gaps(store: FirmStore, data_directory: Path | None, month: str, is_unbounded: bool = False) -> list[usage.Gap]:

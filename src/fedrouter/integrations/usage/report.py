@@ -3,8 +3,7 @@
 import csv
 import io
 import re
-from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from datetime import UTC, datetime
 from pathlib import Path
 
@@ -16,40 +15,18 @@ from fedrouter.firm_store.usage import Gap
 from fedrouter.firm_store.usage_totals import UsageTotal
 from fedrouter.formats.files import PathLike
 from fedrouter.formats.pricing import Prices
+from fedrouter.formats.usage import Outcome
 from fedrouter.integrations.usage.call_log import list_directories
-from fedrouter.integrations.usage.reading import list_gaps, list_totals
-from fedrouter.integrations.usage.spellings import unify_spellings
+from fedrouter.integrations.usage.reading import list_gaps, read_totals
+from fedrouter.integrations.usage.report_rows import LABEL_NAMES, ReportRow, ReportRows, TotalArray, TotalEncoder
 from fedrouter.router.state.named_store import open_named_store
 
-_LABEL_NAMES = ("model", "client", "matter", "user", "team")
-_SUM_NAMES = ("estimated_count", "input_tokens", "cached_tokens", "output_tokens", "cost", "grade_count", "quality_sum")
+_EMPTY_ROW = ReportRow("", "", "", 0, 0, 0, 0, 0, 0.0, None, "", "", 0, 0.0)
 # For a model without prices, whose rate comes from its own requests.
 _RELATIVE_PRICES = Prices(input_price=1.0, cached_input_price=1.0, output_price=4.0)
-_BILLED_OUTCOMES = ("answer", "unanswered", "judge")
+_BILLED_OUTCOMES: tuple[Outcome, ...] = ("answer", "unanswered", "judge")
 # Where the decimal separator is a comma, a spreadsheet also starts a cell at each semicolon.
 _FORMULA_START_PATTERN = re.compile(r'(^|;)(?=[\s"]*[=+@-])')
-
-
-class ReportRow(msgspec.Struct, frozen=True):
-    """`saving` is what the tokens of the row's answers would have cost on the baseline model, less `cost`.
-
-    A judge's call, or a call without an answer, counts in every sum but `request_count`.
-    """
-
-    model: str
-    client: str
-    matter: str
-    request_count: int
-    estimated_count: int
-    input_tokens: int
-    cached_tokens: int
-    output_tokens: int
-    cost: float
-    saving: float | None
-    user: str
-    team: str
-    grade_count: int
-    quality_sum: float
 
 
 class SpendReport(msgspec.Struct, frozen=True):
@@ -63,7 +40,7 @@ class SpendReport(msgspec.Struct, frozen=True):
     matters: list[ReportRow]
     users: list[ReportRow]
     teams: list[ReportRow]
-    rows: list[ReportRow]
+    rows: ReportRows
     gaps: list[Gap]
 
     def describe_total(self) -> list[str]:
@@ -97,12 +74,11 @@ class SpendReport(msgspec.Struct, frozen=True):
             if rows
         }
 
-    def format_csv(self) -> str:
-        output = io.StringIO()
-        writer = csv.writer(output)
-        writer.writerow(("month", *ReportRow.__struct_fields__))
-        writer.writerows((self.month, *map(_format_csv_cell, msgspec.structs.astuple(row))) for row in self.rows)
-        return output.getvalue()
+    def iterate_csv(self) -> Iterator[str]:
+        """Yield the header, and then the lines of `rows` a page at a time."""
+        yield _format_csv_lines([("month", *ReportRow.__struct_fields__)])
+        for rows in self.rows.iterate_pages():
+            yield _format_csv_lines((self.month, *map(_format_csv_cell, msgspec.structs.astuple(row))) for row in rows)
 
 
 def create_report(
@@ -113,14 +89,16 @@ def create_report(
     with open_named_store(store_url, directory, is_reader=True) as store:
         if directory and not store.is_shared and not any(map(Path.is_dir, list_directories(directory))):
             raise NotFoundError(f"data_directory={str(directory)!r} has no usage record of a gateway or plug-in")
-        totals = [total for total in list_totals(store, directory, [month]) if total.outcome in _BILLED_OUTCOMES]
+        encoder = TotalEncoder(_BILLED_OUTCOMES)
+        totals = TotalArray(month, read_totals(store, directory, [month], encoder.encode_totals), encoder.indices)
         prices_by_model, gaps = store.run(usage.get_prices), list_gaps(store, directory, month)
-    prices = estimate_paid_prices(totals, baseline_model, prices_by_model) if baseline_model and totals else None
-    rows = [_create_row(total, baseline_model, prices) for total in unify_spellings(totals, month)]
-    groupings = (("model",), ("client",), ("client", "matter"), ("user",), ("team",), _LABEL_NAMES)
-    models, clients, matters, users, teams, finest_rows = (_group_rows(rows, label_names) for label_names in groupings)
-    total = _sum_rows(("",) * len(_LABEL_NAMES), rows)
-    return SpendReport(month, baseline_model, total, models, clients, matters, users, teams, finest_rows, gaps)
+    if baseline_model and totals:
+        prices = estimate_paid_prices(totals.sum_by_model(), baseline_model, prices_by_model)
+        totals.set_savings(lambda total: estimate_saving(total, baseline_model, prices))
+    groupings = (("model",), ("client",), ("client", "matter"), ("user",), ("team",))
+    models, clients, matters, users, teams = (list(totals.group_rows(label_names)) for label_names in groupings)
+    total, rows = next(iter(totals.group_rows(())), _EMPTY_ROW), totals.group_rows(LABEL_NAMES)
+    return SpendReport(month, baseline_model, total, models, clients, matters, users, teams, rows, gaps)
 
 
 def describe_gap(gap: Gap) -> str:
@@ -165,26 +143,6 @@ def estimate_saving(total: UsageTotal, baseline_model: str | None, prices: Price
     return 0.0 if total.model == baseline_model else _compute_cost(total, prices) - total.cost
 
 
-def _create_row(total: UsageTotal, baseline_model: str | None, prices: Prices | None) -> ReportRow:
-    saving = None if prices is None else estimate_saving(total, baseline_model, prices)
-    fields = {name: getattr(total, name) for name in (*_LABEL_NAMES, *_SUM_NAMES)}
-    return ReportRow(**fields, request_count=total.call_count * (total.outcome == "answer"), saving=saving)
-
-
-def _group_rows(rows: Sequence[ReportRow], label_names: Sequence[str]) -> list[ReportRow]:
-    groups = defaultdict(list)
-    for row in rows:
-        groups[tuple(getattr(row, name) if name in label_names else "" for name in _LABEL_NAMES)].append(row)
-    return sorted((_sum_rows(*group) for group in groups.items()), key=lambda row: -row.cost)
-
-
-def _sum_rows(labels: tuple[str, ...], rows: Sequence[ReportRow]) -> ReportRow:
-    sums = {name: sum(getattr(row, name) for row in rows) for name in ("request_count", *_SUM_NAMES)}
-    savings = [row.saving for row in rows if row.saving is not None]
-    sums["saving"] = sum(savings) if savings else None
-    return msgspec.convert(dict(zip(_LABEL_NAMES, labels, strict=True)) | sums, ReportRow)
-
-
 def _format_cells(row: ReportRow, label_names: Sequence[str]) -> dict[str, str]:
     cells = {name: getattr(row, name) or "(none)" for name in label_names}
     cells |= {"requests": f"{row.request_count:,}", "cost": format_dollars(row.cost)}
@@ -194,6 +152,11 @@ def _format_cells(row: ReportRow, label_names: Sequence[str]) -> dict[str, str]:
 def format_dollars(amount: float) -> str:
     """Amounts below one dollar have four decimals, because one request often costs less than a cent."""
     return f"{'-' * (amount <= -0.00005)}${abs(amount):,.{4 if abs(amount) < 1 else 2}f}"
+
+
+def _format_csv_lines(rows: Iterable[Iterable[object]]) -> str:
+    csv.writer(output := io.StringIO()).writerows(rows)
+    return output.getvalue()
 
 
 def _format_csv_cell(value: object) -> object:
