@@ -68,14 +68,14 @@ def main() -> None:
     with create_worker_pool(arguments.workers) as executor:
         case.fill_cache(executor)
 
-    def compare_designs(table, evidence, _encoding, damping, settings, executor):
-        regions = table.arrays.region_centers, table.arrays.region_weights
+    def compare_designs(table, evidence, _encoding, flagged_firms, damping, settings, executor):
+        regions = builder.fit_regions(evidence, settings, executor)
         for name, patches in DESIGNS.items():
             with ExitStack() as stack:
                 for entry in patches:
                     stack.enter_context(patch.object(*entry))
-                codes = encoding.encode_centroids(evidence, (), settings, executor, *regions)
-                data = atoms.add_atom_arrays(table, evidence, codes, damping, settings, executor)
+                codes = encoding.encode_centroids(evidence, regions, settings, executor)
+                data = atoms.add_atom_arrays(table, evidence, codes, flagged_firms, damping, settings, executor)
             score = score_table(RoutingTable(data), case.queries, case.load_embeddings("current"))
             print(f"| {name} | {1000 * score.mean_regret:.1f} |", flush=True)
         return table

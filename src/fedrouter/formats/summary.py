@@ -163,13 +163,15 @@ class Summary:
 
     def list_entries(self) -> NDArray[Any]:
         """Return `period_sums` and the rest of the totals as entries, which cover each evaluation once."""
+        # NumPy would copy records one field at a time.
+        records = self.period_sums.view(f"V{PERIOD_SUM_DTYPE.itemsize}")
+        if self.period_sums["count"] @ is_in_totals(self.period_sums) == self.counts.sum():
+            return records.copy().view(PERIOD_SUM_DTYPE)
         totals = self.counts, self.quality_sums, self.cost_sums
         unlisted_sums = self._compute_unlisted_sums() if len(self.period_sums) else totals
         indices = np.flatnonzero(unlisted_sums[0])
         entries = np.zeros(len(indices) + len(self.period_sums), PERIOD_SUM_DTYPE)
-        # NumPy would copy records one field at a time.
-        raw_dtype, unlisted = f"V{PERIOD_SUM_DTYPE.itemsize}", entries[: len(indices)]
-        entries.view(raw_dtype)[len(indices) :] = self.period_sums.view(raw_dtype)
+        unlisted, entries.view(records.dtype)[len(indices) :] = entries[: len(indices)], records
         unlisted["centroid"], unlisted["model"] = np.divmod(indices, len(self.models))
         for name, values in zip(("count", "quality", "cost"), unlisted_sums, strict=True):
             unlisted[name] = values.take(indices)

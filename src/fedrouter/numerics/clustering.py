@@ -16,6 +16,8 @@ ResultT = TypeVar("ResultT")
 # The scores of one chunk fit in a 2 MiB cache.
 _CHUNK_SCORE_COUNT = 1 << 19
 TASK_ROW_COUNT, _MAX_SERIAL_ROW_COUNT = 4096, 32768
+# Reading a point from memory takes as long as its products with this many centers.
+_READ_COST = 64
 # Each seeding step adds this fraction of the centers chosen so far.
 _SEEDING_GROWTH = 0.3
 
@@ -62,7 +64,10 @@ def _search_centers(
     """Return each point's nearest center, and the squared distance to it minus the point's squared norm."""
     labels, distances = np.empty(len(points), np.intp), np.empty(len(points), np.float32)
     squared_norms, scaled_centers = compute_squared_norms(centers), np.ascontiguousarray(-2 * centers.T)
-    chunk_row_count = min(max(_CHUNK_SCORE_COUNT // len(centers), 256), TASK_ROW_COUNT)
+    chunk_row_count, task_row_count = min(max(_CHUNK_SCORE_COUNT // len(centers), 256), TASK_ROW_COUNT), TASK_ROW_COUNT
+    if executor:
+        # Each call gives up the GIL, and getting it back takes longer than the cache misses of a large chunk.
+        chunk_row_count = task_row_count = max(2 * _CHUNK_SCORE_COUNT // (len(centers) + _READ_COST), 2048)
 
     def assign_rows(rows: slice) -> None:
         for start in range(rows.start, rows.stop, chunk_row_count):
@@ -72,7 +77,7 @@ def _search_centers(
             labels[chunk] = scores.argmin(axis=1)
             distances[chunk] = scores[np.arange(len(scores)), labels[chunk]]
 
-    run_on_chunks(assign_rows, len(points), executor)
+    run_on_chunks(assign_rows, len(points), executor, task_row_count)
     return labels, distances
 
 

@@ -2,6 +2,7 @@
 
 from dataclasses import replace
 from functools import cache
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -13,7 +14,9 @@ from fedrouter.client.summarize.summarizer import summarize_with_ledger
 from fedrouter.formats.federation import EmbeddingSpace
 from fedrouter.formats.period_sums import SumFlag
 from fedrouter.formats.table import TableData
+from fedrouter.numerics.task_pool import TaskPool
 from fedrouter.policy.builder import atoms
+from fedrouter.policy.builder.atoms import add_atom_arrays
 from fedrouter.policy.table.routing_table import RoutingTable
 from tests.support.client_logs import create_rows
 
@@ -131,3 +134,19 @@ def test_expected_quality_is_unbiased_and_exaggerates_no_difference():
     )
     assert estimates.mean(axis=0) == pytest.approx(quality.mean(axis=0), abs=0.025)
     assert np.polyfit(estimates.ravel(), quality.ravel(), 1)[0] > 1
+
+
+@pytest.mark.parametrize("flagged_count", [3, None])
+def test_cells_of_flagged_firms_do_not_move_the_atoms(flagged_count):
+    summaries, inputs = get_summaries("shared"), []
+    with mock.patch("fedrouter.policy.builder.add_atom_arrays", lambda *entry: inputs.extend(entry) or entry[0]):
+        build_table(summaries, MODELS)
+    table, evidence, encoding, _, _, settings, _ = inputs
+    flagged_firms = evidence.firm_ids[:flagged_count]
+    is_flagged = evidence.firms[evidence.cell_centroids] < len(flagged_firms)
+    falsified = replace(evidence, cell_quality=np.where(is_flagged, evidence.cell_models == 0, evidence.cell_quality))
+    scores, falsified_scores = (
+        add_atom_arrays(table, entry, encoding, flagged_firms, 0.85, settings, TaskPool(1)).arrays.atom_scores
+        for entry in (evidence, falsified)
+    )
+    assert len(scores) and np.array_equal(scores, falsified_scores)

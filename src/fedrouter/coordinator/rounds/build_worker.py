@@ -34,7 +34,7 @@ from fedrouter.formats.signatures import compute_digest
 from fedrouter.formats.summary import Summary
 from fedrouter.logging_setup import configure_logging
 from fedrouter.numerics.heap import trim_heap
-from fedrouter.policy.builder import build_table_data
+from fedrouter.policy.builder import build_table_data, load_kernels
 from fedrouter.policy.builder.plausibility import find_hold_reason
 
 READ_BATCH_SIZE = 32
@@ -180,6 +180,7 @@ def main() -> None:
     commands = queue.SimpleQueue[str]()
     threading.Thread(target=_read_commands, args=(commands,), daemon=True).start()
     try:
+        load_kernels()
         _run_commands(open_store(Path(sys.argv[1])), commands)
     except RestoreDetectedError:
         os._exit(0)

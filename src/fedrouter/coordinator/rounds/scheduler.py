@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import os
 import secrets
 import sys
 import time
@@ -36,6 +37,7 @@ from fedrouter.coordinator.store.rounds import advance_round, record_remaining_t
 from fedrouter.errors import NotFoundError, RetryLaterError
 from fedrouter.formats.embedder import is_text_space
 from fedrouter.formats.federation import EmbeddingSpace, get_time_ms
+from fedrouter.numerics.heap import HEAP_RETAINING_TUNABLES
 
 LEASE_RENEWAL_SECONDS = BUILD_LEASE_MS / 3000
 MAX_REASON_LENGTH = 500
@@ -145,7 +147,10 @@ class RoundScheduler:
 
     async def _start_worker(self) -> Process:
         arguments = "-m", "fedrouter.coordinator.rounds.build_worker", str(self._directory)
-        return await asyncio.create_subprocess_exec(sys.executable, "-P", *arguments, stdin=PIPE, stdout=PIPE)
+        environment = {"GLIBC_TUNABLES": HEAP_RETAINING_TUNABLES, **os.environ}
+        return await asyncio.create_subprocess_exec(
+            sys.executable, "-P", *arguments, stdin=PIPE, stdout=PIPE, env=environment
+        )
 
     async def _stop_worker(self) -> None:
         worker, self._worker = self._worker, None

@@ -28,11 +28,11 @@ from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.compilation import wait_for_compilation
 from fedrouter.numerics.cores import count_usable_cores
 from fedrouter.numerics.task_pool import TaskPool
-from fedrouter.policy.builder.assembly import assemble_arrays, compute_region_weights
+from fedrouter.policy.builder.assembly import assemble_arrays
 from fedrouter.policy.builder.atoms import add_atom_arrays
 from fedrouter.policy.builder.atoms.encoding import encode_centroids
 from fedrouter.policy.builder.atoms.pursuit import load_pursuit
-from fedrouter.policy.builder.evidence import Evidence, sort_summaries, stack_summaries
+from fedrouter.policy.builder.evidence import Evidence, sort_summaries, stack_cells, stack_centroids
 from fedrouter.policy.builder.incremental import IncrementalUpdate
 from fedrouter.policy.builder.incremental.periods import list_common_periods
 from fedrouter.policy.builder.model.cell_kernels import CELL_KERNELS
@@ -116,10 +116,17 @@ def build_table_data(
     thread_count = min(count_usable_cores(), _MAX_THREAD_COUNT)
     # Beside a compilation, the kernels would run as Python code.
     wait_for_compilation()
-    with threadpool_limits(1), TaskPool(thread_count) as executor:
-        evidence = stack_summaries(summaries, pool, sample_weights or {}, executor, task_list)
-        evidence = remove_private_directions(evidence, executor)
-        regions = executor.submit(fit_regions, evidence, settings, executor)
+    # The atoms have threads of their own, so that their many chunks do not delay those of the regression.
+    with threadpool_limits(1), TaskPool(thread_count) as executor, TaskPool(1 + thread_count // 2) as atom_executor:
+        ordered = sort_summaries(summaries)
+        stacked = stack_centroids(ordered, sample_weights or {}, executor)
+        centroids = executor.submit(remove_private_directions, stacked, executor)
+        regions = executor.submit(lambda: fit_regions(centroids.result(), settings, executor))
+        encoding = atom_executor.submit(
+            lambda: encode_centroids(centroids.result(), regions.result(), settings, atom_executor)
+        )
+        evidence = replace(stack_cells(ordered, stacked, pool, executor, task_list), **vars(centroids.result()))
+        del stacked
         if previous and previous.header.embedding_space != evidence.embedding_space:
             previous = None
         damping = previous.arrays.slope_dampings.max(initial=0) if previous else 0.0
@@ -138,16 +145,9 @@ def build_table_data(
             # Changes show against a table's predictions. A first fit supplies them, as after the removal of a firm.
             previous = _fit_first_table(evidence, regions, header, settings, executor)
         fit = _fit_scores(evidence, regions, previous, header, settings, executor)
-        encode = partial(encode_centroids, evidence, fit.flagged_firms, settings, executor)
-        # The atoms start from the table's regions. Those of a sequential table are known only after its assembly.
-        early_encoding = None
-        if not fit.update.is_sequential:
-            weights = compute_region_weights(fit.quality.design).astype(np.float32)
-            early_encoding = executor.submit(encode, fit.regions.centers.astype(np.float16), weights)
         table = add_task_arrays(_assemble_table(fit, header, executor), evidence, fit.flagged_firms, settings, executor)
-        table_regions = table.arrays.region_centers, table.arrays.region_weights
-        if encoding := early_encoding.result() if early_encoding else encode(*table_regions):
-            table = add_atom_arrays(table, fit.update.evidence, encoding, damping, settings, executor)
+        if codes := encoding.result():
+            table = add_atom_arrays(table, fit.update.evidence, codes, fit.flagged_firms, damping, settings, executor)
     return BuildResult(round_table(table), fit.flagged_firms)
 
 

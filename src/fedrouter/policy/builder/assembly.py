@@ -7,9 +7,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableArrays
-from fedrouter.policy.builder.bound import compute_bounds
+from fedrouter.policy.builder.bound import compute_bounds, refit_without_suspects
 from fedrouter.policy.builder.model.curvature import fit_curvatures
-from fedrouter.policy.builder.model.design import Design
 from fedrouter.policy.builder.model.regression import QualityRegression, Regression
 from fedrouter.policy.builder.model.shrinkage import Floats
 from fedrouter.policy.builder.model.smoothing import Smoother
@@ -37,10 +36,6 @@ def quantize_regions(centers: NDArray[np.float32], metric: Metric) -> tuple[NDAr
     return vectors.astype(np.int8), thresholds.astype(np.float32)
 
 
-def compute_region_weights(design: Design) -> Floats:
-    return np.asarray(np.bincount(design.centroid_regions, design.centroid_sizes) / design.centroid_sizes.sum())
-
-
 class Assembly(NamedTuple):
     arrays: TableArrays
     is_provisional: NDArray[np.bool_]  # [M]; whether a model's quality or price rests on few firms.
@@ -55,8 +50,10 @@ def assemble_arrays(
     executor: Executor,
 ) -> Assembly:
     (quality, cost), design = regressions, regressions[0].design
-    weights = compute_region_weights(design)
+    weights = np.bincount(regions.labels, design.centroid_sizes) / design.centroid_sizes.sum()
     sample_counts, firm_counts = design.sample_counts, design.firm_counts
+    refits = executor.submit(refit_without_suspects, quality, weights, executor)
+    smoother = executor.submit(Smoother, centroids, regions, weights, quality)
     tree_averages = [executor.submit(_average_trees, regression, executor) for regression in regressions]
     firm_covariance = executor.submit(quality.firms.fit_covariance, quality.get_included_sources())
     curvatures = fit_curvatures(quality, executor)
@@ -66,8 +63,7 @@ def assemble_arrays(
     costs, is_price_missing = complete_costs(fitted_costs, design, input_costs.list_prices, discounts)
     grader_counts, payer_counts = (fit.get_included_sources().count_sources() for fit in regressions)
     mean_costs = weights @ (costs + np.outer(input_costs.typical_tokens, input_costs.token_costs))
-    smoother = Smoother(centroids, regions, weights, quality)
-    bounds = compute_bounds(quality, smoother, scores, variances, weights, mean_costs, executor)
+    bounds = compute_bounds(quality, refits.result(), smoother.result(), scores, variances, weights, mean_costs)
     qualities, margins = bounds.qualities, _append_mean_row(bounds.margins, weights)
     margins[:, sample_counts[-1] == 0] = NO_EVIDENCE_MARGIN
     # With this many sources, the suspect ones are a minority. A small federation needs half of its firms at most.

@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from fedrouter.policy.builder.evidence import MIN_EVIDENCE_STRENGTH, compute_evidence_strengths
 from fedrouter.policy.builder.model.design import Design, sum_cells
 from fedrouter.policy.builder.model.effects import ROOT_VARIANCE, RegionEffects
-from fedrouter.policy.builder.model.joint_fit import Contributions
+from fedrouter.policy.builder.model.joint_fit import Contributions, JointFit
 from fedrouter.policy.builder.model.regression import QualityRegression
 from fedrouter.policy.builder.model.shrinkage import Floats
 from fedrouter.policy.builder.model.smoothing import Smoother
@@ -68,38 +68,59 @@ class Bounds(NamedTuple):
     linear_coefficients: Floats  # [L, M]; for use within regions, less what few firms add beyond their limit.
 
 
+class Refits(NamedTuple):
+    """The regression solved again without the evidence that could be wrong."""
+
+    strengths: Floats  # [K, M]; of the evidence.
+    threshold: float  # The strength below which it is thin.
+    trusted_shares: Floats  # [K, M]
+    without_thin: tuple[Floats, Floats]  # Logits [K, M] and their variances.
+    precisions: Floats  # [firm_count, M]; of each included source's estimate of its model's level.
+    is_dominant: NDArray[np.bool_]  # [firm_count, M]
+    full_fit: JointFit
+    other_fit: JointFit  # Without the dominant sources.
+
+
+def refit_without_suspects(quality: QualityRegression, weights: Floats, executor: Executor) -> Refits:
+    """`weights` [K] are the regions' shares of the traffic."""
+    design = quality.design
+    strengths, threshold = _measure_evidence(design, quality.is_excluded)
+    trusted_shares = np.interp(strengths / threshold, _PARTIAL_TRUST_RANGE, (0, 1))
+    without_thin = executor.submit(_refit_regions, quality, trusted_shares, executor)
+    full_fit = executor.submit(quality.fit_shares, np.ones(len(design.contribution_counts)))
+    source_levels, precisions = quality.estimate_levels()
+    # A source that screening has excluded as too favorable is one of the suspects.
+    suspect_counts = MAX_FAULTY_FIRM_COUNT - np.count_nonzero(quality.is_excluded & (source_levels > 0), axis=0)
+    is_dominant = _select_dominant_sources(quality, quality.compute_contributions(), weights, suspect_counts)
+    other_fit = quality.fit_shares(1.0 - is_dominant.ravel()[design.contribution_firm_models])
+    return Refits(
+        strengths, threshold, trusted_shares, without_thin.result(), precisions * ~quality.is_excluded, is_dominant,
+        full_fit.result(), other_fit,
+    )  # fmt: skip
+
+
 def compute_bounds(
     quality: QualityRegression,
+    refits: Refits,
     smoother: Smoother,
     scores: Floats,
     variances: Floats,
     weights: Floats,
     costs: Floats,
-    executor: Executor,
 ) -> Bounds:
     """Bound the logits `scores` [K, M], whose posterior `variances` are conditional on the firm effects.
 
     `weights` [K] are the regions' shares of the traffic, and `costs` [M] the models' mean costs.
     """
     design, settings = quality.design, quality.settings
-    strengths, threshold = _measure_evidence(design, quality.is_excluded)
-    trusted_shares = np.interp(strengths / threshold, _PARTIAL_TRUST_RANGE, (0, 1))
-    thin_refit = executor.submit(_refit_regions, quality, trusted_shares, executor)
-
-    source_levels, precisions = quality.estimate_levels()
-    precisions = precisions * ~quality.is_excluded
-    # A source that screening has excluded as too favorable is one of the suspects.
-    suspect_counts = MAX_FAULTY_FIRM_COUNT - np.count_nonzero(quality.is_excluded & (source_levels > 0), axis=0)
-    is_dominant = _select_dominant_sources(quality, quality.compute_contributions(), weights, suspect_counts)
-    other_sources = 1.0 - is_dominant.ravel()[design.contribution_firm_models]
-    full_fit, other_fit = executor.map(quality.fit_shares, (np.ones_like(other_sources), other_sources))
+    strengths, threshold, trusted_shares, _, precisions, is_dominant, full_fit, other_fit = refits
     source_gains = full_fit.posterior.means + full_fit.trend_step - other_fit.posterior.means - other_fit.trend_step
     # A margin cannot follow the queries within a region, so the limit there applies to the linear term itself.
     linear_gains = full_fit.linear_step - other_fit.linear_step
     squares = design.query_variance * ((design.linear_directions.T @ linear_gains) ** 2).sum(axis=0)
     excess_shares = compute_excess_shares(squares, compute_pair_limit(design.firm_count, settings))
     coefficients = quality.linear.coefficients - excess_shares * linear_gains
-    without_thin, trusted_variances = thin_refit.result()
+    without_thin, trusted_variances = refits.without_thin
     log_costs = np.log(np.maximum(costs, costs.min(initial=1, where=costs > 0)))
     prior = predict_from_other_models(weights @ scores, log_costs, precisions.any(axis=0) & (costs > 0))
     # Where routed answers are graded, an overrated model is corrected in one round and an underrated one is not.

@@ -14,7 +14,7 @@ from fedrouter.formats.federation import EmbeddingSpace, ModelSpec
 from fedrouter.formats.period_sums import INITIAL_PERIOD, PERIOD_SUM_DTYPE, SUM_FIELDS, SumFlag, has_flag, merge_entries
 from fedrouter.formats.pricing import TOKENS_PER_PRICE_UNIT, Prices, get_list_prices
 from fedrouter.formats.summary import Summary
-from fedrouter.numerics.clustering import compute_cluster_means
+from fedrouter.numerics.clustering import compute_cluster_means, run_on_chunks
 from fedrouter.numerics.grouping import combine_keys, find_first_rows, rank_keys
 from fedrouter.policy.builder.bills import Bills
 from fedrouter.policy.builder.dollar_sums import CostCells, add_dollar_bills, remove_paid_factors
@@ -39,18 +39,22 @@ _MAX_LIST_PRICE_SHARE, _MIN_MIXED_DEVIATION = 0.15, 0.05
 
 
 @dataclass(frozen=True, eq=False)
-class Evidence:
-    """N centroids and their C nonempty cells. Firms are in the order of their IDs.
-
-    A centroid can have several cells of one model.
-    """
+class Centroids:
+    """The N centroids of a round. Firms are in the order of their IDs."""
 
     firm_ids: tuple[str, ...]
-    model_count: int
-    embedding_space: EmbeddingSpace
     centroids: NDArray[np.float32]  # [N, D]
     sizes: NDArray[np.float64]  # [N]
     firms: NDArray[np.intp]  # [N]
+    credits: NDArray[np.float64]  # By firm; the factor that its sizes and counts have.
+
+
+@dataclass(frozen=True, eq=False)
+class Evidence(Centroids):
+    """The centroids with their C nonempty cells. A centroid can have several cells of one model."""
+
+    model_count: int
+    embedding_space: EmbeddingSpace
     cell_centroids: NDArray[np.intp]  # [C]
     cell_models: NDArray[np.intp]  # [C]
     cell_counts: NDArray[np.float64]  # [C]
@@ -81,17 +85,38 @@ def is_evidence_thin(sample_counts: NDArray[Any], firm_counts: NDArray[Any]) -> 
     return compute_evidence_strengths(sample_counts, firm_counts) < MIN_EVIDENCE_STRENGTH
 
 
+def stack_centroids(ordered: Sequence[Summary], sample_weights: Mapping[str, int], executor: Executor) -> Centroids:
+    """`ordered` is a result of `sort_summaries`."""
+    firms = np.repeat(np.arange(len(ordered)), [summary.sizes.size for summary in ordered])
+    centroids, credits = (
+        np.empty((len(firms), ordered[0].embedding_space.dimension), np.float32),
+        _compute_credits(ordered, sample_weights),
+    )
+
+    def copy_batch(batch: slice) -> None:
+        rows = slice(*firms.searchsorted([batch.start, batch.stop]))
+        np.concatenate([summary.centroids for summary in ordered[batch]], out=centroids[rows])
+
+    run_on_chunks(copy_batch, len(ordered), executor, _BATCH_FIRM_COUNT)
+    sizes = np.concatenate([summary.sizes for summary in ordered]) * credits[firms]
+    return Centroids(tuple(summary.firm_id for summary in ordered), centroids, sizes, firms, credits)
+
+
 def stack_summaries(
     summaries: Iterable[Summary], models: Sequence[ModelSpec], sample_weights: Mapping[str, int], executor: Executor,
     tasks: Sequence[str] = (),
 ) -> Evidence:  # fmt: skip
     """Stack the valid `summaries`. Models are matched by name, and those outside `models` are ignored."""
     ordered = sort_summaries(summaries)
-    firms = np.repeat(np.arange(len(ordered)), [summary.sizes.size for summary in ordered])
-    indices_by_name = {model.name: index for index, model in enumerate(models)}
-    centroids = np.empty((len(firms), ordered[0].embedding_space.dimension), np.float32)
+    return stack_cells(ordered, stack_centroids(ordered, sample_weights, executor), models, executor, tasks)
 
-    credits = _compute_credits(ordered, sample_weights)[firms]
+
+def stack_cells(
+    ordered: Sequence[Summary], centroids: Centroids, models: Sequence[ModelSpec], executor: Executor,
+    tasks: Sequence[str],
+) -> Evidence:  # fmt: skip
+    firms, credits = centroids.firms, centroids.credits[centroids.firms]
+    indices_by_name = {model.name: index for index, model in enumerate(models)}
     unknown_prices = Prices(np.nan, np.nan, np.nan)
     list_prices = [get_list_prices(model) or unknown_prices for model in models]
     prices = np.array([(entry.input_price, entry.cached_input_price, entry.output_price) for entry in list_prices])
@@ -100,8 +125,6 @@ def stack_summaries(
 
     def convert_batch(first_firm: int, parts: list[bytes]) -> dict[str, NDArray[Any]]:
         batch = ordered[first_firm : first_firm + _BATCH_FIRM_COUNT]
-        rows = slice(starts[first_firm], starts[first_firm + len(batch)])
-        np.concatenate([summary.centroids for summary in batch], out=centroids[rows])
         entries = np.frombuffer(bytearray().join(parts), PERIOD_SUM_DTYPE)
         restore_cost_offsets(entries, firms)
         tagged_cells = entries[entries["task"] > 0]
@@ -124,12 +147,13 @@ def stack_summaries(
     has_token_costs, bills = _select_token_costs(cells, firms[cells["cell_centroids"]], len(models))
     round_ids = np.array([summary.round_id for summary in ordered])
     return Evidence(
-        firm_ids=tuple(summary.firm_id for summary in ordered),
+        firm_ids=centroids.firm_ids,
+        centroids=centroids.centroids,
+        sizes=centroids.sizes,
+        firms=firms,
+        credits=centroids.credits,
         model_count=len(models),
         embedding_space=ordered[0].embedding_space,
-        centroids=centroids,
-        sizes=np.concatenate([summary.sizes for summary in ordered]) * credits,
-        firms=firms,
         is_reused=round_ids < round_ids.max(),
         has_token_costs=has_token_costs,
         bills=bills,
@@ -149,10 +173,11 @@ def _list_pool_entries(
     entries = summary.list_entries()
     indices = np.array([indices_by_name.get(name, -1) for name in summary.models])[entries["model"]]
     entries["centroid"], entries["model"] = entries["centroid"] + first_centroid, indices
-    entries["task"] = np.array([0, *(tasks.index(name) + 1 if name in tasks else 0 for name in summary.tasks)])[
-        entries["task"]
-    ]
-    return (entries if (indices >= 0).all() else entries[indices >= 0]).tobytes()
+    if summary.tasks:
+        numbers = [tasks.index(name) + 1 if name in tasks else 0 for name in summary.tasks]
+        entries["task"] = np.array([0, *numbers])[entries["task"]]
+    # As bytes, records are copied whole.
+    return (entries if (indices >= 0).all() else entries[indices >= 0]).view(np.uint8).tobytes()
 
 
 def _convert_entries(

@@ -5,15 +5,18 @@ The regions, features and atoms of a table would all publish it. See journal/dis
 
 from concurrent.futures import Executor
 from dataclasses import replace
+from typing import TypeVar
 
 import numpy as np
 
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.chunked import multiply_rows, sum_chunks
 from fedrouter.numerics.clustering import compute_squared_norms, run_on_chunks
-from fedrouter.policy.builder.evidence import Evidence
+from fedrouter.policy.builder.evidence import Centroids
 from fedrouter.policy.builder.regions import MIN_REGION_FIRM_COUNT, compute_spreads
 from fedrouter.policy.builder.shared_subjects import SharedSubject, add_shared_subjects, find_shared_subject
+
+CentroidsT = TypeVar("CentroidsT", bound=Centroids)
 
 # A direction is private if the firm with the third largest sum of squares has less than this share of the largest.
 _MIN_THIRD_FIRM_SHARE = 0.1
@@ -23,7 +26,7 @@ _MAX_DIRECTIONS_PER_FIRM, _ITERATION_COUNT, _RIDGE = 8, 6, 1e-3
 _BATCH_FIRM_COUNT, _BATCH_FILTER_COUNT = 16, 32
 
 
-def remove_private_directions(evidence: Evidence, executor: Executor) -> Evidence:
+def remove_private_directions(evidence: CentroidsT, executor: Executor) -> CentroidsT:
     """Regress the private directions out of their firms' centroids. The other centroids do not change."""
     centroids, firms, counts = evidence.centroids, evidence.firms, np.bincount(evidence.firms)
     centroid_count, dimension = centroids.shape

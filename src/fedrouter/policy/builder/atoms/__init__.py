@@ -5,10 +5,10 @@ atoms, and drops the noise that its other words add to every linear score. Atoms
 name the same subject or task, so they form a group with one score per model. See journal/atom-groups.md.
 """
 
+from collections.abc import Collection
 from concurrent.futures import Executor
 
 import numpy as np
-from numpy.typing import NDArray
 from scipy.special import expit, logit
 
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableArrays, TableData
@@ -47,6 +47,7 @@ def add_atom_arrays(
     table: TableData,
     evidence: Evidence,
     encoding: Encoding,
+    flagged_firms: Collection[str],
     previous_damping: float,
     settings: PolicySettings,
     executor: Executor,
@@ -60,12 +61,25 @@ def add_atom_arrays(
     arrays, estimates = table.arrays, estimate_centroids(table, points, executor)
     shares = evidence.sizes[is_used] / evidence.sizes[is_used].sum()
     scores = logit(np.clip(estimates.quality, 1e-3, 1 - 1e-3))
-    table_residuals = executor.submit(_compute_residuals, evidence, is_used, scores, estimates.margins, factors)
+    table_residuals = executor.submit(_compute_residuals, evidence, encoding, flagged_firms, scores, estimates.margins)
     targets = executor.submit(_compute_targets, arrays, points, shares, scores, estimates.margins)
     target_scores = executor.submit(lambda: _fit_atom_scores(encoding, targets.result(), executor))
     mean_scores = shares @ scores
     shared_scores = factors @ _fit_group_scores(encoding, scores - mean_scores, executor).astype(np.float32)
     cells, residuals, precisions = table_residuals.result()
+    # The table has shrunk each of a group's many atoms alone, so the cells correct the group's scores.
+    group_residuals = residuals + (scores - shared_scores)[cells.centroids, cells.models]
+    corrections = executor.submit(
+        _fit_corrections,
+        table,
+        encoding,
+        cells,
+        group_residuals,
+        precisions,
+        len(evidence.firm_ids),
+        settings,
+        executor,
+    )
     weight, error = np.divide(_fit_cell_weight(cells, residuals, precisions, scores, shared_scores), _FULL_CELL_WEIGHT)
     shared_variance = _compute_contrasts(shared_scores).var(axis=0).sum()
     strength = np.clip(previous_damping / _DAMPING, weight, weight + 2 * error)
@@ -73,30 +87,36 @@ def add_atom_arrays(
         strength = weight - 2 * error
     if not (strength := np.clip(strength, 0, 1)):
         return table
-    # The table has shrunk each of a group's many atoms alone, so the cells correct the group's scores.
-    residuals += (scores - shared_scores)[cells.centroids, cells.models]
-    firm_count, model_count = len(evidence.firm_ids), evidence.model_count
-    covariance = center_covariance(arrays.firm_covariance.astype(float), np.full(model_count, 1 / model_count))
-    source_variance = covariance.diagonal().mean() + _MIN_SOURCE_VARIANCE
-    regression = ResidualRegression(
-        cells, factors, residuals, precisions, model_count, firm_count, executor, source_variance, cells.centroids
-    )
-    shares, limit = ATOM_STEP_COUNT * frequencies / frequencies.sum(), compute_pair_limit(firm_count, settings)
-    corrections = regression.fit_effects(Similarity(table.header.models), shares @ members, limit, _CORRECTION_VARIANCE)
-
     group_scores, own_scores, own_variance = target_scores.result()
     # Deviations from the group that are small beside the groups' own variance are mostly the table's error.
     own_scores *= own_variance / (own_variance + shared_variance + 1e-12)
-    atom_scores = members @ (group_scores + np.tile(corrections, 2)) + own_scores
+    atom_scores = members @ (group_scores + np.tile(corrections.result(), 2)) + own_scores
     atom_scores *= _GAIN
     # The mean code must add 0.
-    offsets = _DAMPING * (mean_scores - arrays.quality_scores[:-1]) - frequencies @ atom_scores[:, :model_count]
+    offsets = _DAMPING * (mean_scores - arrays.quality_scores[:-1]) - frequencies @ atom_scores[:, : scores.shape[1]]
     contents = {
         "atom_scores": strength * atom_scores.reshape(len(atom_scores), 2, -1),
         "atom_offsets": strength * np.pad(offsets, ((0, 1), (0, 0))),
         "slope_dampings": np.full(len(arrays.task_vectors) + len(arrays.feature_vectors), strength * _DAMPING),
     }
     return table.replace_arrays(contents | _quantize_atoms(encoding.dictionary, encoding.center, members))
+
+
+def _fit_corrections(
+    table: TableData, encoding: Encoding, cells: CellKeys, residuals: Floats, precisions: Floats, firm_count: int,
+    settings: PolicySettings, executor: Executor,
+) -> Floats:  # fmt: skip
+    """Return the effects [G, M] of the groups on `residuals`."""
+    model_count, frequencies = len(table.header.models), encoding.frequencies
+    covariance = center_covariance(table.arrays.firm_covariance.astype(float), np.full(model_count, 1 / model_count))
+    source_variance = covariance.diagonal().mean() + _MIN_SOURCE_VARIANCE
+    regression = ResidualRegression(
+        cells, encoding.factors, residuals, precisions, model_count, firm_count, executor, source_variance,
+        cells.centroids,
+    )  # fmt: skip
+    shares = ATOM_STEP_COUNT * frequencies / frequencies.sum() @ encoding.members
+    limit = compute_pair_limit(firm_count, settings)
+    return regression.fit_effects(Similarity(table.header.models), shares, limit, _CORRECTION_VARIANCE)
 
 
 def _compute_targets(arrays: TableArrays, points: Floats, shares: Floats, scores: Floats, margins: Floats) -> Floats:
@@ -143,10 +163,12 @@ def _quantize_atoms(dictionary: Dictionary, center: Floats, members: Floats) -> 
 
 
 def _compute_residuals(
-    evidence: Evidence, is_used: NDArray[np.bool_], scores: Floats, margins: Floats, factors: Floats
+    evidence: Evidence, encoding: Encoding, flagged_firms: Collection[str], scores: Floats, margins: Floats
 ) -> tuple[CellKeys, Floats, Floats]:
-    """Return the cells of the N centroids `is_used`, their residuals from `scores` [N, M], and their precisions."""
-    cells = np.flatnonzero(is_used[evidence.cell_centroids])
+    """Return the encoded centroids' cells but those of `flagged_firms`, their residuals and their precisions."""
+    is_used, factors = encoding.is_used, encoding.factors
+    is_trusted = ~np.isin(evidence.firm_ids, list(flagged_firms))[evidence.firms]
+    cells = np.flatnonzero((is_used & is_trusted)[evidence.cell_centroids])
     rows, models = (np.cumsum(is_used) - 1)[evidence.cell_centroids[cells]], evidence.cell_models[cells]
     firms, counts = evidence.firms[is_used][rows], evidence.cell_counts[cells]
     predicted = expit(scores[rows, models] + evidence.cell_quality_offsets[cells])

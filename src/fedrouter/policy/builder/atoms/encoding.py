@@ -1,6 +1,5 @@
-"""The centroids' atoms and the groups of those. They depend on no score, so they are found beside a table's bounds."""
+"""The centroids' atoms and the groups of those. They depend on no score, so they are found beside the regression."""
 
-from collections.abc import Collection
 from concurrent.futures import Executor
 from typing import Any, NamedTuple
 
@@ -14,8 +13,8 @@ from fedrouter.numerics.chunked import sum_chunks, take_rows
 from fedrouter.numerics.clustering import run_on_chunks
 from fedrouter.policy.builder.atoms.dictionary import Dictionary, learn_dictionary
 from fedrouter.policy.builder.atoms.pursuit import pursue_atoms
-from fedrouter.policy.builder.evidence import Evidence
-from fedrouter.policy.builder.regions import normalize_rows
+from fedrouter.policy.builder.evidence import Centroids
+from fedrouter.policy.builder.regions import Regions, normalize_rows
 from fedrouter.policy.builder.settings import PolicySettings
 
 # Of a larger round, every n-th firm is used. The dictionary is learned from every n-th of their centroids.
@@ -42,19 +41,19 @@ class Encoding(NamedTuple):
 
 
 def encode_centroids(
-    evidence: Evidence, flagged_firms: Collection[str], settings: PolicySettings, executor: Executor,
-    region_centers: Array, region_weights: Array,
-) -> Encoding | None:  # fmt: skip
+    evidence: Centroids, regions: Regions, settings: PolicySettings, executor: Executor
+) -> Encoding | None:
     """Return None if the queries are no sums of atoms that form groups."""
     is_used = evidence.firms % (1 + len(evidence.firms) // _MAX_CENTROID_COUNT) == 0
-    is_used &= ~np.isin(evidence.firm_ids, list(flagged_firms))[evidence.firms]
     points, sizes, firms = evidence.centroids, evidence.sizes[is_used], evidence.firms[is_used]
     if not settings.max_atom_group_count or len(sizes) < _MIN_CENTROIDS_PER_DIMENSION * points.shape[1]:
         return None
     points = points if is_used.all() else take_rows(points, np.flatnonzero(is_used), executor)
     shares = (sizes / sizes.sum()).astype(np.float32)
     center = sum_chunks(lambda rows: shares[rows] @ points[rows], len(points), executor).astype(np.float32)
-    centers = region_centers[np.argsort(-region_weights, kind="stable")] - center
+    order = np.argsort(-np.bincount(regions.labels, evidence.sizes), kind="stable")
+    # The precision is that of the table's centers.
+    centers = regions.centers[order].astype(np.float16) - center
     sample = slice(None, None, 1 + len(points) // _MAX_LEARNING_COUNT)
     variance = max(1 - float(center @ center), 1e-3)
     dictionary = learn_dictionary(points[sample] - center, sizes[sample], firms[sample], centers, variance, executor)

@@ -28,8 +28,9 @@ def sum_normal_equations(
     def sum_chunk(cells: slice) -> tuple[slice, Floats]:
         first_label = labels[cells].min()
         sums = np.zeros((labels[cells].max() + 1 - first_label, *shape))
+        scratch = np.empty((2, 4, shape[0]))
         load_normal_equations()(
-            features, rows[cells], responses[cells], weights[cells], labels[cells] - first_label, sums
+            features, rows[cells], responses[cells], weights[cells], labels[cells] - first_label, sums, scratch
         )
         return slice(first_label, first_label + len(sums)), sums
 
@@ -66,17 +67,28 @@ def _check_indices(indices: Array, row_count: int, length: int) -> Array:
     return indices
 
 
-@define_kernel(_ROWS, _INDICES, _VALUES, _VALUES, _INDICES, (np.float64, 3), nogil=True)
+@define_kernel(_ROWS, _INDICES, _VALUES, _VALUES, _INDICES, (np.float64, 3), (np.float64, 3), nogil=True)
 def load_normal_equations(
-    features: Array, rows: Array, responses: Array, weights: Array, labels: Array, sums: Array
+    features: Array, rows: Array, responses: Array, weights: Array, labels: Array, sums: Array, scratch: Array
 ) -> None:
-    feature_count = features.shape[1]
-    for cell in range(len(rows)):
-        values, totals = features[rows[cell]], sums[labels[cell]]
-        for row in range(feature_count + 1):
-            factor = np.float64(weights[cell]) * (values[row] if row < feature_count else responses[cell])
+    """Up to four consecutive cells of one label are added at once, because loading and storing `sums` is the limit."""
+    feature_count, cell, values = features.shape[1], 0, scratch[0]
+    while cell < len(rows):
+        label, scaled = labels[cell], scratch[1]
+        for lane in range(4):
+            is_used = cell < len(rows) and labels[cell] == label
+            # An unused lane repeats the last cell with a weight of 0.
+            source = cell if is_used else cell - 1
+            weight, row = np.float64(weights[source]) * is_used, rows[source]
             for column in range(feature_count):
-                totals[row, column] += factor * values[column]
+                values[lane, column] = features[row, column]
+                scaled[lane, column] = weight * features[row, column]
+            scaled[lane, feature_count], cell = weight * responses[source], source + 1
+        for row in range(feature_count + 1):
+            a, b, c, d, totals = scaled[0, row], scaled[1, row], scaled[2, row], scaled[3, row], sums[label, row]
+            for column in range(feature_count):
+                pair = a * values[0, column] + b * values[1, column]
+                totals[column] += pair + (c * values[2, column] + d * values[3, column])
 
 
 @define_kernel(_ROWS, _INDICES, _ROWS, _INDICES, _VALUES, nogil=True)

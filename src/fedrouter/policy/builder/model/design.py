@@ -58,7 +58,7 @@ class Design:
     firm_models: NDArray[np.intp]  # [C]
     region_models: NDArray[np.intp]  # [C]
     group_models: NDArray[np.intp]  # [C]
-    contributions: NDArray[np.intp]  # [C]; one index per firm, region and model.
+    contributions: NDArray[np.intp]  # [C]; one index per firm, model and region, in that order.
     contribution_firm_models: NDArray[np.intp]  # The firm and model of each contribution.
     contribution_region_models: NDArray[np.intp]
     contribution_counts: NDArray[np.float64]
@@ -110,7 +110,7 @@ def create_design(
     seeds = range(settings.seed, settings.seed + settings.tree_count)
     trees = executor.submit(lambda: [create_tree(points, settings.branching, seed) for seed in seeds])
     firm_regions = rank_keys(evidence.firms * region_count + regions.labels)
-    future_cells = executor.submit(_arrange_cells, evidence, regions, region_groups, firm_regions, executor)
+    future_cells = executor.submit(_arrange_cells, evidence, regions, region_groups, executor)
 
     spreads, (deviations, gains) = (
         compute_spreads(evidence.centroids, executor),
@@ -165,9 +165,8 @@ def create_design(
 
 
 def _arrange_cells(
-    evidence: Evidence, regions: Regions, region_groups: NDArray[np.intp], firm_regions: NDArray[np.intp],
-    executor: Executor,
-) -> tuple[NDArray[np.float64], dict[str, Any]]:  # fmt: skip
+    evidence: Evidence, regions: Regions, region_groups: NDArray[np.intp], executor: Executor
+) -> tuple[NDArray[np.float64], dict[str, Any]]:
     """Return the sorted cells' counts in float64, and the fields of Design that do not depend on any feature."""
     model_count, region_count = evidence.model_count, len(regions.centers)
     group_models = region_groups[regions.labels[evidence.cell_centroids]] * model_count + evidence.cell_models
@@ -177,8 +176,9 @@ def _arrange_cells(
         for name in _MEAN_NAMES
     }
     centroids, models = evidence.cell_centroids[order], evidence.cell_models[order]
-    firms, contributions = evidence.firms[centroids], rank_keys(firm_regions[centroids] * model_count + models)
-    firm_models, region_models = firms * model_count + models, regions.labels[centroids] * model_count + models
+    firms, cell_regions = evidence.firms[centroids], regions.labels[centroids]
+    firm_models, region_models = firms * model_count + models, cell_regions * model_count + models
+    contributions = rank_keys(firm_models * region_count + cell_regions)
     contribution_firm_models, contribution_region_models = np.empty((2, contributions.max() + 1), np.intp)
     contribution_firm_models[contributions], contribution_region_models[contributions] = firm_models, region_models
     counts = evidence.cell_counts[order]

@@ -57,7 +57,8 @@ def fit_jointly(
     indices = design.contribution_region_models, design.contribution_firm_models
     precisions, region_sums = (sum_cells(indices[0], values, *regions.scores.shape) for values in contributions)
     source_precisions, source_sums = (sum_cells(indices[1], values, *initial_effects.shape) for values in contributions)
-    coupling = sparse.coo_array((contributions.precisions, indices), (precisions.size, initial_effects.size))
+    starts = indices[1].searchsorted(np.arange(initial_effects.size + 1))
+    coupling = sparse.csc_array((contributions.precisions, indices[0], starts), (precisions.size, initial_effects.size))
     transposed_coupling, solver = coupling.T, regions.create_solver(precisions)
     # A firm's prior precision is a diagonal matrix minus one of rank 1, so its inverse has a closed form.
     diagonal = 1 / prior.source_variances

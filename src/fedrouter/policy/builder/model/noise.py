@@ -74,7 +74,8 @@ class NoiseModel:
         ratios /= dispersions.astype(np.float32).ravel()[design.firm_models]
         ratios = np.minimum(ratios, _MAX_SQUARED_RESIDUAL * typical_ratio)
         scaled = np.stack([sampling_variances * precisions, precisions, design.mixture_distances * precisions])
-        gram, moments = ((scaled * freedoms) @ scaled.T).astype(np.float64), scaled @ ratios
+        # BLAS is slower at a matrix product with so few rows.
+        gram, moments = np.array([scaled @ row for row in scaled * freedoms], np.float64), scaled @ ratios
         # Multiplicative updates solve the least-squares problem with nonnegative variances.
         for _ in range(50):
             self.variances *= moments / (gram @ self.variances + 1e-20)

@@ -15,7 +15,7 @@ from fedrouter.numerics.clustering import (
     fit_clusters,
     run_on_chunks,
 )
-from fedrouter.policy.builder.evidence import Evidence, merge_centroids
+from fedrouter.policy.builder.evidence import Centroids, Evidence, merge_centroids
 from fedrouter.policy.builder.regions.discovery import find_missed_centers
 from fedrouter.policy.builder.settings import PolicySettings
 
@@ -106,7 +106,7 @@ def _compute_residual_spectrum(
     return np.maximum(variances[::-1], 0), np.ascontiguousarray(directions.T[::-1])
 
 
-def fit_regions(evidence: Evidence, settings: PolicySettings, executor: Executor) -> Regions:
+def fit_regions(evidence: Centroids, settings: PolicySettings, executor: Executor) -> Regions:
     """Fit regions that each draw on at least MIN_REGION_FIRM_COUNT firms, or on all if there are fewer."""
     firm_sizes = np.bincount(evidence.firms, evidence.sizes)[evidence.firms]
     weights = (
@@ -187,7 +187,7 @@ def coarsen_evidence(evidence: Evidence, regions: Regions, settings: PolicySetti
 
 
 def _equalize_firms(
-    weights: NDArray[np.float64], labels: NDArray[np.intp], is_typical: NDArray[np.bool_], evidence: Evidence
+    weights: NDArray[np.float64], labels: NDArray[np.intp], is_typical: NDArray[np.bool_], evidence: Centroids
 ) -> NDArray[np.float64]:
     """Weight firms equally in each region that has enough firms only through outliers.
 
@@ -260,7 +260,7 @@ def _find_nearest_regions(
 
 
 def _dissolve_regions(
-    assignment: _Assignment, evidence: Evidence, min_firm_count: int, search: Callable[[Any, Any], _Assignment]
+    assignment: _Assignment, evidence: Centroids, min_firm_count: int, search: Callable[[Any, Any], _Assignment]
 ) -> _Assignment:
     """Remove the regions with fewer than `min_firm_count` firms, and assign their centroids to the nearest other."""
     unit_centers, labels, distances = assignment
