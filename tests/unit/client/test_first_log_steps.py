@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 
 from fedrouter.client.erasure.erase import erase_rows
-from fedrouter.client.ledger.state import NO_INDEX
+from fedrouter.client.ledger.state import NO_INDEX, WithholdReason
 from fedrouter.client.ledger.steps import FirstLedger
 from fedrouter.client.summarize import summarizer, totals, windows
 from fedrouter.client.summarize.summarizer import create_summary
@@ -19,6 +19,7 @@ from fedrouter.formats.erasure_log import ErasureEntry
 from fedrouter.formats.federation import MIN_CELL_SIZE, MIN_CENTROID_SIZE
 from fedrouter.formats.identifiers import Identifier, hash_identifier
 from tests.unit.client.test_incremental_rounds import (
+    FEEDBACK_NAMES,
     ORDINARY_STEPS,
     RARE_STEPS,
     SPACE,
@@ -135,6 +136,19 @@ def test_plain_first_log_never_loads_the_whole_ledger(create_first_log):
         assert history.step_count == -(-(row_count // 64 * 64 - 256) // 128)
         history.append_queries(7)
         assert history.summarize_log(history.stores[0])[1].read_row_count < row_count
+
+
+def test_feedback_in_a_later_step_finds_the_logged_row_of_its_request(create_first_log):
+    (history := create_first_log(0)).append_queries(200)
+    for row in history.choose_rows(150):
+        embedding = (row["embedding"] + history.rng.normal(0, 0.015, SPACE.dimension)).round(4).tolist()
+        fields = {"query_id": f"decision-{next(history.serials)}", "table_version": history.versions[-1]}
+        history.files.setdefault(FEEDBACK_NAMES[0], []).append(row | fields | {"embedding": embedding})
+    history.append_rows([], FEEDBACK_NAMES[0])
+    with mock.patch.object(history.stores[0], "load_ledger", wraps=history.stores[0].load_ledger) as load_ledger:
+        check_against_one_pass(history)
+    assert load_ledger.call_count == 1
+    assert (history.stores[0].load_ledger().queries.values["withhold_reasons"] == WithholdReason.DUPLICATE).sum() > 10
 
 
 def test_erased_repeat_of_an_earlier_step_is_in_no_sum(create_first_log):

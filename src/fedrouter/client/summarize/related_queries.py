@@ -54,14 +54,14 @@ def find_step_queries(
 ) -> Iterator[Array]:
     """Yield the queries of earlier steps that a row of a first log may be.
 
-    No row of a first log has left it or rewrites another. So only the query index compares vectors, until a routed
-    row may be the other record of a request.
+    No row of a first log has left it or rewrites another. So only the query index compares vectors, but a row
+    may also be the other record of an earlier request from another source.
     """
     signatures = _list_signatures(ledger, windows, [])
-    if log_read.has_routed_row:
-        yield from _find_neighbors(ledger, signatures)
-    else:
-        yield _find_indexed_queries(ledger, signatures)
+    yield _find_indexed_queries(ledger, signatures)
+    has_other_source = np.array([bool(log_read.finished_sources - {source}) for source in range(4)])
+    rows = np.flatnonzero(np.concatenate([has_other_source[window.get_sources()] for window in windows]))
+    yield from _find_neighbors(ledger, signatures[rows])
     yield from _find_identified_queries(ledger, windows, source, [])
 
 

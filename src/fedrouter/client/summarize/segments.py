@@ -9,7 +9,6 @@ import numpy as np
 
 from fedrouter.client.ledger.state import Ledger, LedgerHeader
 from fedrouter.client.log_source import (
-    NOT_ROUTED,
     ExcludedQueries,
     LogBatch,
     LogSource,
@@ -44,7 +43,8 @@ class LogRead:
         self._source_windows, self._window_row_count = read_windows(batches, dimension), get_window_row_count(dimension)
         self._next_window: Window | None = None
         self.finished_row_count = self._yielded_row_count = 0
-        self.is_complete = self.has_routed_row = False
+        # The values of `Window.get_sources` in the finished steps, and in all rows so far.
+        self.finished_sources, self._sources, self.is_complete = set[int](), set[int](), False
         self.start_step(None)
 
     def start_step(self, max_row_count: int | None) -> None:
@@ -62,7 +62,7 @@ class LogRead:
                 self._next_window = window
                 return
             self._next_window, self._yielded_row_count = None, self._yielded_row_count + len(window.cost)
-            self.has_routed_row |= bool((window.table_versions != NOT_ROUTED).any())
+            self._sources.update(np.flatnonzero(np.bincount(window.get_sources())).tolist())
             yield window
         self.is_complete = True
 
@@ -87,6 +87,7 @@ class LogRead:
         ledger.rows.values["segment"][ledger.rows.count - len(segment_ids) :] = segment_ids
         records = self.listing.complete_records(unread) if self.is_complete else list(unread.values())
         ledger.header.segments, self.finished_row_count = self.changes.unchanged + records, self._yielded_row_count
+        self.finished_sources = set(self._sources)
 
 
 def is_log_unchanged(header: LedgerHeader, source: LogSource, pool: Sequence[ModelSpec], space: EmbeddingSpace) -> bool:

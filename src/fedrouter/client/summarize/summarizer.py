@@ -320,6 +320,7 @@ def create_summary(
 
     def run_step(ledger: Ledger) -> tuple[int, Summary, Counter[str], dict[str, int]]:
         predictor = Predictor(table, ledger) if table and table.header.embedding_space == embedding_space else None
+        old_query_count = ledger.queries.count
         read_row_count = _ingest_with_exclusions(ledger, source, pool, settings, now_ms, predictor, log_read)
         if isinstance(source, FileLogSource) and (common_words := source.get_common_words()) is not None:
             ledger.header.common_words = common_words
@@ -327,7 +328,7 @@ def create_summary(
         withdraw_unembedded_queries(ledger, source)
         if ledger.evaluations.values["is_routed"].any():
             # These match only the values that this pass has changed. Their groups hold enough other queries.
-            copies = FeedbackCopies(ledger).find_copies(np.arange(sizes.query_count, ledger.queries.count))
+            copies = FeedbackCopies(ledger).find_copies(np.arange(old_query_count, ledger.queries.count))
             ledger.withhold_queries(copies, WithholdReason.DUPLICATE)
         assign_periods(
             ledger, sizes.evaluation_count, periods._replace(table_version=table.header.version) if table else periods

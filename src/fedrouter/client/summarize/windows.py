@@ -42,6 +42,10 @@ class Window(NamedTuple):
     # Replaces `embedding_parts` in a window that waits in memory, at half the size.
     encoded_rows: EncodedRows | None = None
 
+    def get_sources(self) -> Array:
+        """Return a number from 0 to 3 per row, for whether a table has routed it and whether it is feedback."""
+        return np.asarray(2 * (self.table_versions != NOT_ROUTED) + self.is_feedback)
+
 
 def get_window_row_count(dimension: int) -> int:
     return min(max(_WINDOW_VALUE_COUNT // dimension, _MIN_WINDOW_ROW_COUNT), _MAX_WINDOW_ROW_COUNT)
