@@ -18,13 +18,15 @@ Shares are for matters of 1, 5, 25 and 100 queries. Noise is per coordinate and 
 | And exact new means | 6%, 8%, 18%, 96% | 52%, 55%, 68%, 99% | 62.0 |
 | And their 16 principal axes | 6%, 7%, 12%, 93% | 52%, 55%, 64%, 98% | 69.9 |
 | And noise of 0.05 | 8%, 9%, 13%, 92% | 54%, 55%, 60%, 98% | 60.8 |
-| **And noise of 0.1** | 5%, 8%, 10%, 90% | 52%, 56%, 57%, 97% | 62.8 |
-| And noise of 0.2 | 4%, 5%, 9%, 88% | 51%, 54%, 59%, 96% | 64.6 |
+| And noise of 0.1 | 5%, 8%, 10%, 90% | 52%, 56%, 57%, 97% | 62.8 |
+| **And noise of 0.2** | 4%, 5%, 9%, 88% | 51%, 54%, 59%, 96% | 64.6 |
 
-On seed 1, where it was chosen, 0.1 was the least noise at which matters of 25 returned to the old upload's level: 10%
+On seed 1, where it was first chosen, 0.1 was the least noise at which matters of 25 returned to the old upload's level: 10%
 against 11%, and 26% with exact means. I expected the exact difference to show every name. It does not, because it also
 holds all other matters' names, numbers and rare words. The regrets are of a table without a linear term, which is more
 sensitive to noise.
+
+That held only on average, so the noise is now 0.2: see [the bug](bug-upgrade-difference-shows-a-name.md).
 
 The noise applies to released groups whenever a ledger moves into a filtered space, because the firm's list has changed
 since they were frozen. Its seed is a hash of the members' vectors, so a preview has the same bytes as the upload. Later

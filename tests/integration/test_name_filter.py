@@ -151,7 +151,5 @@ def test_federation_of_release_0_3_4_continues_with_the_filter(tmp_path, score_w
     np.testing.assert_array_equal(new_upload.sizes, old_upload.sizes)
     np.testing.assert_array_equal(new_upload.counts, old_upload.counts)
     assert score_words(new_upload.centroids, names).max() < MIN_WORD_SCORE
-    # The noise changes each name's score by about 2, and any change of the word list gives another seed.
     old_scores = score_words(old_upload.centroids, names)
-    max_scores = np.minimum(old_scores + 5, old_scores.max())
-    assert (score_words(old_upload.centroids - new_upload.centroids, names) < max_scores).all()
+    assert (score_words(old_upload.centroids - new_upload.centroids, names) < old_scores).all()

@@ -36,7 +36,7 @@ from fedrouter.numerics.clustering import create_membership_matrix
 from fedrouter.numerics.hashing import extend_keys
 
 # The standard deviation per query, as the norm of a unit embedding's noise.
-REEMBEDDING_NOISE = 1.6
+REEMBEDDING_NOISE = 3.2
 _MIN_DISTINCT_SHARE = 0.95
 # With fewer changes between consecutive scores, a log in another order can have the same sequence by chance.
 _MIN_SCORE_CHANGE_COUNT = 16
