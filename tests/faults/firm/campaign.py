@@ -38,6 +38,7 @@ from tests.faults.firm.provider import OUTPUT_TOKENS, PRICES, compute_cost
 from tests.faults.firm.store_proxy import StoreProxy
 from tests.faults.history import HistoryWriter
 from tests.faults.processes import create_trigger_environment
+from tests.support.cluster import wait_until
 from tests.support.gateway import format_toml
 
 FULL_LOAD = {"requests_per_second": 300.0, "stream_seconds": 7.5, "workers": 4, "caller_processes": 3}
@@ -128,6 +129,10 @@ def create_load_settings(cluster, operations, budgets, arguments):
     )  # fmt: skip
 
 
+def has_spent_budget(history_directory):
+    return any(b'"status":402' in path.read_bytes() for path in history_directory.glob("callers-*/events.jsonl"))
+
+
 def run_workload(cluster, operations, proxies, budgets, arguments):
     injector = FirmFaultInjector(cluster, operations, arguments.seed, proxies, arguments.clock_offsets)
     operations.run_round()
@@ -141,6 +146,8 @@ def run_workload(cluster, operations, proxies, budgets, arguments):
             stack.enter_context(run_process(sys.executable, "-m", "tests.faults.firm.callers", settings_path, index))
         revocable_users = [key.user for key in settings.revocable_keys]
         with operations.run_loops(settings.blockable_models, revocable_users, arguments.max_erasures):
+            # Once a fault has cost a worker's leases, a budget may end with 503 instead.
+            wait_until(lambda: has_spent_budget(operations.directory / "history"), 120)
             for role, kind in faults or itertools.islice(injector.generate_schedule(), arguments.faults):
                 time.sleep(arguments.gap_seconds)
                 injector.inject_fault(role, kind)

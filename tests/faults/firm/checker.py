@@ -30,7 +30,7 @@ def count_required_activity(timeline):
         "tool_results_on_another_gateway": moved_kinds["tool_result"],
         "acknowledged_grades": len({grade.decision_id for grade in grades if grade.status == 200}),
         "judged_answers": sum(delivery.model == JUDGE_MODEL for delivery in timeline.get_events(Delivery)),
-        "calls_over_budget": sum(call.is_over_budget() for call in timeline.gateway_calls),
+        "calls_over_budget": statuses[402],
         "calls_with_a_revoked_key": statuses[401],
         "answers_to_rotated_keys": sum(bool(call.key_id) for call in timeline.decided_calls),
         "restricted_answers": sum(bool(call.permitted_models) for call in timeline.decided_calls),

@@ -18,7 +18,13 @@ import httpx
 import pytest
 
 from fedrouter.router.state.shared_state import COORDINATOR_TIME_MS, read_stored_word
-from tests.faults.firm.billing_provider import JUDGE_MODEL, JUDGE_SCORE, BillingProvider, format_directive
+from tests.faults.firm.billing_provider import (
+    JUDGE_MODEL,
+    JUDGE_SCORE,
+    TOKENS_PER_FILE,
+    BillingProvider,
+    format_directive,
+)
 from tests.faults.processes import create_trigger_environment, step_clocks
 from tests.support.cluster import run_command, wait_until
 from tests.support.gateway import format_toml, run_gateway, run_services
@@ -30,8 +36,8 @@ KEY_BUDGET, TEAM_BUDGET, TOKENS_PER_MINUTE = 1.0, 1.5, 60_000
 IDLE_SECONDS = 3
 GATEWAY_NAMES, CLIENTS = ("first", "second"), ("Acme", "Beta")
 KEY_OPTIONS = {
-    # It is never spent. Without any limit, a cancelled call with a file would count at an estimate.
-    "free": ["--monthly-budget=10000"],
+    "free": [],
+    "unspent": ["--monthly-budget=10000"],
     "limited": [f"--monthly-budget={KEY_BUDGET}"],
     "tax-1": ["--team=tax"],
     "tax-2": ["--team=tax"],
@@ -175,8 +181,12 @@ def check_month(firm, month, requests):
         if len(answers) > 1:  # A hedge has cut a call short, on an overloaded machine.
             min_cost, max_cost = 0, math.inf
         elif request.is_cancelled or not all(charge.is_complete for charge in own_charges):
-            # The provider's count of a text can be missing, but never that of a file.
+            # The provider's count of a text can be missing. That of a file can only be without any limit, where the
+            # gateway closes the upstream at once, and the report must then show an estimate.
             min_cost = sum(charge.input_cost for charge in own_charges) * (1 if request.has_file else 0.5)
+            if request.user == "free" and request.has_file and row["estimated_count"]:
+                file_costs = (TOKENS_PER_FILE * firm.provider.prices[charge.model][0] / 1e6 for charge in answers)
+                min_cost = 0.5 * (min_cost - sum(file_costs))
         if not min_cost - 1e-9 <= row["cost"] <= max_cost + 1e-9:
             yield f"the report has {row['cost']:.4f} USD of a bill of {bill:.4f} for {request}"
         counted_costs[request.user] += min(max(row["cost"], min_cost), bill)
@@ -186,7 +196,7 @@ def check_month(firm, month, requests):
             yield f"the report has {row['grade_count']} grades with the sum {row['quality_sum']} for {request}"
         is_invalid = request.stated_tokens in (-(10**6), 2**31 - 1)
         statuses = {400} if is_invalid else {200}
-        statuses |= {429} if request.user == "slow" else {402} if request.user != "free" else set()
+        statuses |= {429} if request.user == "slow" else {402} if request.user not in ("free", "unspent") else set()
         if request.status not in statuses or (request.status != 200 and own_charges):
             yield f"the provider has {len(own_charges)} calls for {request}"
     dearest_cost = max(charge.cost for charge in firm.provider.charges)

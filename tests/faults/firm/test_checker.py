@@ -138,6 +138,7 @@ CORRUPTIONS = {
         lambda example: example.change_event("setup", budgets={"user:limited": 10, "firm": 1e6}),
         lambda example: example.change_event("setup", budgets={"user:limited": 2.5, "firm": 1e6}),
         lambda example: example.add_failure("refused", 200, 402),
+        lambda example: example.add_failure("early", 45, 503, user="limited", error="budget_reserved: lists as a gap"),
     ],
     "check_acknowledged_grades_are_kept_once": [
         lambda example: example.state.grades.clear(),

@@ -63,7 +63,10 @@ def check_budgets_hold(timeline):
 
 
 def check_budgets_refuse_only_when_spent(timeline):
-    """The lease of a silent worker stays reserved, so this skips each budget that was in use around a fault."""
+    """The lease of a silent worker stays reserved, so this skips each budget that was in use around a fault.
+
+    Before any fault has silenced a worker, the refusal is 402.
+    """
     budgets, faults = timeline.budgets, timeline.get_events(Fault)
     faults = [fault for fault in faults if fault.role in ("gateway", "store")]
     highest_costs, disturbed_scopes = Counter(), set()
@@ -79,6 +82,10 @@ def check_budgets_refuse_only_when_spent(timeline):
             for scope in budgets.keys() & list_scopes(call)
         ):
             yield f"no budget is spent for {call}"
+        elif call.status != 402 and not any(
+            fault.start_time <= call.end_time for fault in faults + timeline.disk_stalls
+        ):
+            yield f"no worker was silent before {call}"
 
 
 def check_acknowledged_grades_are_kept_once(timeline):
