@@ -142,7 +142,6 @@ def test_proxys_own_fallback_gets_no_restricted_text(services, gateway, start_ga
         assert count_fallback_calls(new_gateway, gateway.clouds, services) == 0
 
 
-@pytest.mark.xfail(strict=True, reason="nothing shows that an upstream is a LiteLLM proxy before its first reply")
 def test_first_call_to_a_proxy_without_the_parameter_has_no_fallback(services, gateway, start_gateway):
     upstreams = {name: entry | {"parameters": {}} for name, entry in gateway.upstreams.items()}
     with start_gateway(upstreams, environment={"LITELLM_KEY": LITELLM_KEY}) as new_gateway:

@@ -287,3 +287,18 @@ def test_erasure_of_a_decision_keeps_the_answers_of_simultaneous_equal_requests(
         command = "client", "erase", "--data-directory", gateway.data_directory, "--json", "--query-id"
         reports = [json.loads(run_command(*command, value).stdout) for value in decision_ids]
     assert [(report["audit_record_count"], report["usage_record_count"]) for report in reports] == [(2, 2)] * 3
+
+
+def test_provider_that_refuses_unknown_fields_answers_a_workers_first_restricted_request(
+    start_gateway, services, upstream
+):
+    """Only its reply shows that it is no LiteLLM proxy. Its error does not name the field."""
+
+    async def handle_request(request, fields):
+        return await (reply_with_error(400) if "disable_fallbacks" in fields else reply_with_answer())(request, fields)
+
+    upstream.handlers[model := services.models[0]] = handle_request
+    with start_gateway({model: {"base_url": upstream.url}}) as gateway:
+        for _ in range(2):
+            assert not create_completion(gateway, routing={"allowed_models": [model]}).fedrouter["failed_models"]
+    assert [b"disable_fallbacks" in body for _, body in upstream.requests] == [True, False, False]

@@ -31,8 +31,9 @@ _RESERVED_HEADERS = frozenset(
 _RESERVED_PARAMETERS = frozenset(
     ("model", "messages", "input", "stream", "stream_options", "n", "background", FIELD_NAME, *UPSTREAM_FALLBACK_FIELDS)
 )
-# The base URLs that have replied as a LiteLLM proxy. A reload keeps them.
+# The base URLs that have replied as a LiteLLM proxy, and those that have answered otherwise. A reload keeps them.
 _litellm_urls: set[str] = set()
+_other_urls: set[str] = set()
 
 
 class Upstream(ModelEndpoint):
@@ -62,9 +63,11 @@ class Upstream(ModelEndpoint):
         failure_domain = settings.provider or str(url.origin())
         super().__init__(name or model, settings.provider or str(url.host), settings.model or model, failure_domain)
 
-    def send_request(self, request: ModelRequest, asks_for_usage: bool, may_reuse: bool = True) -> HttpReply:
+    def send_request(
+        self, request: ModelRequest, asks_for_usage: bool, may_reuse: bool = True, assumes_proxy: bool = False
+    ) -> HttpReply:
         document = {**request.document, "model": self.upstream_model}
-        if self._base_url in _litellm_urls and not list_upstream_fallbacks(document):
+        if (assumes_proxy or self._base_url in _litellm_urls) and not list_upstream_fallbacks(document):
             document["disable_fallbacks"] = True
         for name, value in self._parameters[request.api.name].items():
             old_value = document.get(name) if isinstance(value, dict) else None
@@ -78,10 +81,20 @@ class Upstream(ModelEndpoint):
         """A LiteLLM proxy adds its own list price to the usage of a chat stream, and to no other."""
         return request.is_stream and request.api is CHAT_API and self._base_url in _litellm_urls
 
-    def record_headers(self, headers: Container[bytes]) -> None:
+    def is_identified(self) -> bool:
+        """Return whether a reply has shown if this is a LiteLLM proxy."""
+        return self._base_url in _other_urls or self._base_url in _litellm_urls
+
+    def refuses_proxy_field(self, status: int, body: bytes) -> bool:
+        """Return whether `disable_fallbacks` may have caused an error. Not every provider names an unknown field."""
+        return status in (400, 422) and self._base_url not in _litellm_urls and b"litellm" not in body.lower()
+
+    def record_head(self, status: int, headers: Container[bytes]) -> None:
         """A fallback of a LiteLLM proxy would be in no record, and could reach a provider that is not allowed."""
         if b"x-litellm-version" in headers:
             _litellm_urls.add(self._base_url)
+        elif status == 200:
+            _other_urls.add(self._base_url)
 
     def send_token_count(self, request: ModelRequest) -> HttpReply:
         return self._post_document(TOKEN_COUNT_PATH, request, {**request.document, "model": self.upstream_model}, True)

@@ -62,14 +62,15 @@ class UpstreamCall:
     """
 
     __slots__ = (
-        "_buffer", "_choice_count", "_deadline", "_get_time", "_has_content", "_has_expired", "_hides_usage",
-        "_is_reading", "_may_substitute", "_on_keep_alive", "_reply", "_request", "_upstream", "_writer",
-        "answer", "body", "ending", "events", "header_lines", "is_interrupted", "timeout_seconds",
+        "_assumes_proxy", "_buffer", "_choice_count", "_deadline", "_get_time", "_has_content", "_has_expired",
+        "_hides_usage", "_is_reading", "_may_substitute", "_on_keep_alive", "_reply", "_request", "_upstream",
+        "_writer", "answer", "body", "ending", "events", "header_lines", "is_interrupted", "timeout_seconds",
     )  # fmt: skip
 
     def __init__(
         self, upstream: Upstream, request: ModelRequest, on_keep_alive: Callable[[], None] = lambda: None,
         get_time: Callable[[], float] = time.monotonic, may_reuse: bool = True,
+        is_restricted: Callable[[], bool] = lambda: True,
     ) -> None:  # fmt: skip
         self._get_time, self.timeout_seconds = get_time, upstream.timeout_seconds
         self._upstream, self._request, self._on_keep_alive = upstream, request, on_keep_alive
@@ -88,7 +89,8 @@ class UpstreamCall:
             and upstream.stream_options_time <= time.monotonic()
             and not (request.fields.get("stream_options") or {}).get("include_usage")
         )
-        self._reply = upstream.send_request(request, self._hides_usage, may_reuse)
+        self._assumes_proxy = not upstream.is_identified() and is_restricted()
+        self._reply = upstream.send_request(request, self._hides_usage, may_reuse, self._assumes_proxy)
         self._deadline = get_time() + self.timeout_seconds
 
     async def read_start(self) -> None:
@@ -206,17 +208,20 @@ class UpstreamCall:
         is_reduced = False
         while True:
             await self._reply.read_head()
-            self._upstream.record_headers(self._reply.headers)
+            self._upstream.record_head(self._reply.status, self._reply.headers)
             self.answer.usage.is_proxy_cost = self._upstream.states_proxy_cost(self._request)
             if self._reply.status == 200:
                 break
             error = await self._read_error()
-            if not (self._hides_usage and refuses_stream_options(error.status, error.body)):
+            if self._hides_usage and refuses_stream_options(error.status, error.body):
+                self._hides_usage, is_reduced = False, True
+            elif self._assumes_proxy and self._upstream.refuses_proxy_field(error.status, error.body):
+                self._assumes_proxy = False
+            else:
                 if self._hides_usage and error.kind is ErrorKind.CAPABILITY:
                     error.args = (f'{error}; if every stream fails, set unsupported = ["stream_options"]',)
                 raise error
-            self._hides_usage, is_reduced = False, True
-            self._reply = self._upstream.send_request(self._request, self._hides_usage)
+            self._reply = self._upstream.send_request(self._request, self._hides_usage, True, self._assumes_proxy)
         if is_reduced:
             self._upstream.stream_options_time = time.monotonic() + STREAM_OPTIONS_RETRY_SECONDS
 
