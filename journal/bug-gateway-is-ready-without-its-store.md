@@ -8,6 +8,6 @@
 
 **Fix.** `/readyz` is 503 `usage_failed` in both cases. A lease that runs out during an outage leaves it at 200, as does a key's own budget, because other calls may still pass.
 
-**Cost.** None.
+**Cost.** A script that waits for `/readyz` after such a start now waits for the store. One test and one reproduction did, and wait for `usage_failed` instead.
 
 **Test.** `test_gateway_that_starts_in_an_outage_is_not_ready_while_it_refuses_calls`.

@@ -315,9 +315,9 @@ def test_4000_keys_are_added_at_once(gateway, tmp_path):
 @pytest.fixture
 def start_shared_gateway(services, upstream, postgres_database_url, tmp_path):
     @contextlib.contextmanager
-    def start_function(name):
+    def start_function(name, is_ready=True):
         text = format_config(services, store_url=postgres_database_url, node={"name": name, "exploration_rate": 0})
-        with run_gateway(tmp_path / name, services.federation, text) as gateway:
+        with run_gateway(tmp_path / name, services.federation, text, is_ready=is_ready) as gateway:
             gateway.store_option = f"--store-url={postgres_database_url}"
             yield gateway
 
@@ -366,7 +366,8 @@ def test_revocation_survives_an_old_disk_while_the_store_is_down(
         run_key_command(gateway, "revoke", "--user=ann")
         wait_until(lambda: '"is_revoked":true' in path.read_text())
     path.write_text(old_content)
-    with stop_database(postgres_server, postgres_database_url), start_shared_gateway("a") as gateway:
+    with stop_database(postgres_server, postgres_database_url), start_shared_gateway("a", is_ready=False) as gateway:
+        wait_until(lambda: "usage_failed" in gateway.http.get("/readyz").text)  # It has its table.
         assert [get_key_status(gateway, key) for key in keys] == [401, 200]
 
 
