@@ -166,6 +166,7 @@ def _run_commands(store: Store, commands: queue.SimpleQueue[str]) -> None:
             threading.Thread(
                 target=prefetch_summaries, args=(store, summaries_by_digest, stop_event), daemon=True
             ).start()
+            load_kernels()
         else:
             gc.collect()
             trim_heap()
