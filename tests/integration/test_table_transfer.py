@@ -11,8 +11,10 @@ import pytest
 from fedrouter import Router
 from fedrouter.client.upload.blend_refresh import BlendRefresher
 from fedrouter.client.upload.participant import join_rounds
+from fedrouter.client.upload.session import fetch_status, fetch_table
 from fedrouter.client.uploader import upload_log
 from fedrouter.formats.table import decode_table
+from fedrouter.formats.table_patch import PATCH_MAGIC
 from fedrouter.http.poll_reply import TablePatch
 from fedrouter.http.transport import CoordinatorConnection
 from fedrouter.policy.table.blend.rows import load_blend
@@ -21,6 +23,7 @@ from fedrouter.router.state.table_store import get_table_path
 from tests.support.client_logs import create_rows
 from tests.support.cluster import wait_until
 from tests.support.coordinator import MODELS, run_coordinator
+from tests.support.samples import create_table_data
 
 
 @pytest.fixture
@@ -117,3 +120,30 @@ def test_client_downloads_the_table_that_a_stopped_node_lacks_or_has_damaged(coo
                 shutil.copy(get_table_path(node, first_version), get_table_path(node, version))
             refresher.refresh_blend(connection)
             assert decode_table((tmp_path / "state/latest.table").read_bytes())[1].version == version
+
+
+def test_client_without_a_node_gets_a_patch_unless_its_earlier_table_is_wrong(coordinator, tmp_path, monkeypatch):
+    firm, are_patches, path = coordinator.admin.add_firm("x", 100), [], tmp_path / "latest.table"
+    version = coordinator.run_round([firm]).table_version
+    with CoordinatorConnection(firm) as connection:
+
+        def record_reply(method, target, body=None, send_request=connection.send_request):
+            response = send_request(method, target, body)
+            are_patches.extend([response.content.startswith(PATCH_MAGIC)] * target.startswith("/v1/tables/"))
+            return response
+
+        def download_latest_table():
+            are_patches.clear()
+            status = fetch_status(connection)
+            fetch_table(connection, status, tmp_path)
+            assert path.read_bytes() == coordinator.admin.download_table(status.table_version)
+            return are_patches
+
+        monkeypatch.setattr(connection, "send_request", record_reply)
+        assert download_latest_table() == [False]
+        coordinator.admin.add_model("d")
+        assert download_latest_table() == [True]
+        path.write_bytes(create_table_data(version).to_bytes())
+        assert download_latest_table() == [True, False]
+        path.write_bytes(create_table_data(version - 1).to_bytes())
+        assert download_latest_table() == [False]

@@ -195,14 +195,16 @@ class TableDistributor:
     def adopt_table(self, content: bytes) -> None:
         self._store.run(recovery.adopt_table, *decode_table(content, self._public_key), content)
 
-    async def download_table(self, caller: Caller, version: int) -> bytes:
+    async def download_table(self, caller: Caller, version: int, source_version: int | None = None) -> bytes:
+        """With `source_version`, the latest table may come as a patch from that one."""
         snapshot = await self._follower.confirm_caller(caller)
         # This alarm precedes the return of the lost changes, which may revoke the caller.
         if caller.role != "admin" and snapshot.state.restore_alarm == recovery.UNKNOWN_TOKEN_EVIDENCE:
             snapshot.state.check_alarm()
         latest = snapshot.latest_table
         if latest is not None and latest.version == version:
-            return await self._get_content(latest, bytes)
+            patch = None if source_version is None else await self._get_patch(source_version, latest)
+            return patch or await self._get_content(latest, bytes)
         return await self._follower.run_procedure(read_table_content, version)
 
     async def download_file(self, digest: str) -> bytes:
@@ -375,19 +377,20 @@ class TableDistributor:
 
     async def _encode_table(self, table: TableRecord, poll: TablePoll) -> bytes:
         """Return a patch from the node's table if the store has that, and otherwise the compressed table."""
-        patch: bytes | None = None
-        if (served := poll.served_table) is not None and poll.node.has_table and poll.node.accepts_patch:
-            key = served.digest, table.digest
-            patch = await self._patches.get_result(key, partial(self._create_patch, served, table.version))
+        served = poll.served_table if poll.node.has_table and poll.node.accepts_patch else None
+        patch = served and await self._get_patch(served.version, table)
         return patch or await self._get_content(table, compress_table)
 
-    def _create_patch(self, served: TableProof, version: int) -> bytes | None:
-        try:
-            source, proof = decode_table(self._store.run(read_table_content, served.version))
-        except (NotFoundError, InvalidInputError):
-            return None
-        is_served = proof.digest == served.digest
-        return create_patch(source.arrays, self._store.run(read_table_content, version)) if is_served else None
+    async def _get_patch(self, source_version: int, table: TableRecord) -> bytes | None:
+        def read_and_compare() -> bytes | None:
+            try:
+                source, _ = decode_table(self._store.run(read_table_content, source_version))
+            except (NotFoundError, InvalidInputError):
+                return None
+            return create_patch(source.arrays, self._store.run(read_table_content, table.version))
+
+        patch: bytes | None = await self._patches.get_result((source_version, table.digest), read_and_compare)
+        return patch
 
     async def _get_content(self, table: TableRecord, encode: Callable[[bytes], bytes]) -> bytes:
         content: bytes = await self._contents.get_result(

@@ -23,7 +23,8 @@ from fedrouter.formats.files import PathLike, write_file_atomically
 from fedrouter.formats.messages import FederationStatus, LedgerAdvance
 from fedrouter.formats.proofs import Receipt
 from fedrouter.formats.signatures import SIGNATURE_SIZE, compute_digest
-from fedrouter.formats.table import TableData
+from fedrouter.formats.table import TableData, decode_table
+from fedrouter.formats.table_patch import PATCH_MAGIC, apply_patch
 from fedrouter.http.transport import CoordinatorConnection
 
 # Returns a routing node's unverified copy of the table with the given version, or no bytes.
@@ -67,7 +68,7 @@ def download_table(
     """Return a verified table. A download that fails verification may be damaged in transit, and is repeated.
 
     With `digest`, a copy in `state_directory` serves later calls, because a blend and the next upload share a table.
-    A node's copy with that digest saves the download.
+    A node's copy with that digest saves the download, and an earlier table in `state_directory` most of its bytes.
     """
     key = TrustedKey(connection.credentials, state_directory)
     path = state_directory / _TABLE_FILE_NAME if digest and state_directory else None
@@ -91,6 +92,11 @@ def download_table(
     with suppress(OSError, InvalidTableError, SignatureError):
         if read_node_table and has_digest(content := read_node_table(version)):
             return accept_and_save(content)
+    with suppress(OSError, InvalidTableError, SignatureError):
+        if path and (source := decode_table(path.read_bytes())[0]).header.version < version:
+            target = f"/v1/tables/{version}?source_version={source.header.version}"
+            content = connection.send_request("GET", target).content
+            return accept_and_save(apply_patch(source.arrays, content) if content.startswith(PATCH_MAGIC) else content)
     for _ in range(_MAX_DOWNLOAD_COUNT - 1):
         with suppress(InvalidTableError, SignatureError):
             return download_once()

@@ -16,6 +16,7 @@ from fedrouter.coordinator.api.requests import (
     decode_message,
     get_path_integer,
     get_protocol_version,
+    parse_url_integer,
     read_body,
 )
 from fedrouter.coordinator.api.upload_slots import UploadSlots
@@ -197,10 +198,11 @@ class MemberApi:
         return BoundedStreamingResponse(answer, headers={"x-accel-buffering": "no"}, media_type=POLL_STREAM_MEDIA_TYPE)
 
     async def download_table(self, request: Request, caller: Caller) -> Response:
-        """Download a signed table."""
-        return create_binary_response(
-            await self._distributor.download_table(caller, get_path_integer(request, "version"))
-        )
+        """Download a signed table. With the parameter `source_version`, the reply may be a patch from that table."""
+        version, source_version = get_path_integer(request, "version"), None
+        if "source_version" in request.query_params:
+            source_version = parse_url_integer(request.query_params["source_version"], "source_version")
+        return create_binary_response(await self._distributor.download_table(caller, version, source_version))
 
     async def adopt_table(self, request: Request, caller: Caller) -> Response:
         """Return a signed table that a restored store has lost, after a poll's reply has asked for it."""

@@ -150,8 +150,12 @@ def decode_message(body: bytes, message_type: type[MessageT]) -> MessageT:
 
 
 def get_path_integer(request: Request, name: str) -> int:
+    return parse_url_integer(request.path_params[name], name)
+
+
+def parse_url_integer(text: str, name: str) -> int:
     try:
-        value: int = msgspec.convert(request.path_params[name], NonNegativeInteger, strict=False)
+        value: int = msgspec.convert(text, NonNegativeInteger, strict=False)
     except msgspec.ValidationError as error:
         raise InvalidInputError(f"{name} in the URL is invalid: {error}") from error
     return value
