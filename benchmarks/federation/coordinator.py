@@ -6,7 +6,7 @@ import time
 import msgspec
 import numpy as np
 
-from benchmarks.federation.plan import FAULT_ROUND_ID, ROUND_NAMES
+from benchmarks.federation.plan import ROUND_NAMES
 from benchmarks.federation.sampling import SampledProcess, freeze_processes
 from fedrouter.cluster.processes import poll_until
 from fedrouter.coordinator.admin_client import AdminClient
@@ -25,12 +25,13 @@ def start_server(plan, directory, output_directory, port, worker_count):
 
 
 def run_lost_coordinator(plan, state_directory, output_directory, worker_count):
-    """Freeze once a fortieth of the firms has uploaded here in the round FAULT_ROUND_ID."""
+    """Freeze once a fortieth of the firms has uploaded here in the second round."""
     directory = state_directory / "lost-coordinator"
     with start_server(plan, directory, output_directory, plan.port - 1, worker_count) as server:
 
         def count_uploads():
-            return sum(event["round_id"] >= FAULT_ROUND_ID for event in server.list_events("upload_acknowledged"))
+            round_ids = [event["round_id"] for event in server.list_events("upload_acknowledged")]
+            return sum(round_id > round_ids[0] for round_id in round_ids)
 
         poll_until(lambda: count_uploads() >= plan.firm_count / 40, 2 * TIMEOUT_SECONDS)
         freeze_processes(server)

@@ -15,7 +15,7 @@ import pyarrow.compute
 import pyarrow.parquet
 
 import fedrouter
-from benchmarks.federation.plan import FAULT_ROUND_ID, FEDROUTER, ROUND_NAMES
+from benchmarks.federation.plan import FEDROUTER, ROUND_NAMES
 from benchmarks.federation.sampling import SampledProcess, freeze_processes
 from fedrouter.client.evaluation.blend_sample import create_blend
 from fedrouter.errors import FedRouterError
@@ -77,13 +77,17 @@ def generate_logs(plan, firm_index, directory):
     (directory / "machine.json").write_text(json.dumps(record))
 
 
-async def send_load(client, texts, rate, rng, samples):
-    """Append each request's scheduled time, its latency, how late it was sent, and its version or 0 for a failure."""
+async def send_load(client, texts, rate, rng, samples, first_times):
+    """Append each request's scheduled time, its latency, how late it was sent, and its version or 0 for a failure.
+
+    `first_times` gets the time of the first decision with each table and blend.
+    """
 
     async def route_text(text, scheduled_time):
         send_delay = time.time() - scheduled_time
         try:
-            version = (await client.route_text(text)).table_version
+            decision = await client.route_text(text)
+            first_times.setdefault((version := decision.table_version, decision.blend_digest), time.time())
         except FedRouterError as error:
             print(error, flush=True)
             version = 0
@@ -106,16 +110,16 @@ def list_blends(client):
     return [event for event in client.list_events("blend_refreshed") if event["blend_digest"]]
 
 
-def wait_for_round(credentials, round_id):
+def wait_for_next_round(credentials, round_id):
     progress = Progress()
     with CoordinatorConnection(credentials) as connection:
-        while progress.round_id < round_id:
+        while progress.round_id <= round_id:
             progress = decode_reply(
                 connection.send_request("POST", "/v1/progress", ProgressPoll(progress, 2)), Progress
             )
 
 
-async def follow_rounds(plan, firm, node, client, url):
+async def follow_rounds(plan, firm, node, client, url, first_times):
     """Return the load's samples, and the score of the node's last table and blend."""
     simulation, samples = firm.simulation, []
     texts, queries = (
@@ -127,12 +131,13 @@ async def follow_rounds(plan, firm, node, client, url):
     gc.freeze()
     await wait_until(lambda: node.list_events("table activated"))
     async with fedrouter.AsyncRouterClient([url], token=(firm.node_directory / "token").read_text().strip()) as router:
-        load = asyncio.create_task(send_load(router, texts.texts, rate, rng, samples))
+        load = asyncio.create_task(send_load(router, texts.texts, rate, rng, samples, first_times))
         await wait_until(lambda: list_blends(client))
         for path in (firm.directory / "new").iterdir():
             path.rename(firm.log_directory / path.name)
         if plan.is_firm_lost(firm.index):
-            await asyncio.to_thread(wait_for_round, plan.load_credentials("firm", firm.index), FAULT_ROUND_ID)
+            round_id = client.list_events("upload_acknowledged")[0]["round_id"]
+            await asyncio.to_thread(wait_for_next_round, plan.load_credentials("firm", firm.index), round_id)
             await asyncio.sleep(rng.uniform(0, 2))
             freeze_processes(client, node)
         await wait_until(lambda: len(list_blends(client)) >= len(ROUND_NAMES))
@@ -165,9 +170,11 @@ def run_firm(plan, firm_index, directory, output_directory, port):
         SampledProcess(output.with_suffix(".node.log"), "router", "serve", *serve_arguments, **sampling) as node,
     ):
         client.process.nice(CLIENT_NICENESS)
-        requests, score = asyncio.run(follow_rounds(plan, firm, node, client, f"http://127.0.0.1:{port}"))
+        url, first_times = f"http://127.0.0.1:{port}", {}
+        requests, score = asyncio.run(follow_rounds(plan, firm, node, client, url, first_times))
         record = {"uploads": client.list_events("upload_acknowledged"), "blends": list_blends(client)}
         record["tables"] = node.list_events("table activated")
+        record["first_decisions"] = [(*key, first_time) for key, first_time in first_times.items()]
     record |= json.loads((directory / "machine.json").read_text()) | {"row_count": firm.simulation.row_count}
     replay = subprocess.run([*FEDROUTER, "audit", "replay", "--json", *map(str, node_arguments)], capture_output=True)
     record["replay"] = {"status": replay.returncode, "output": (replay.stdout + replay.stderr).decode()[-1000:]}

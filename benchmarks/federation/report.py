@@ -46,17 +46,19 @@ def describe_phase(name, firms, start_time, end_times, limit, role="client"):
 def list_phases(coordinator, firms):
     for index, (name, report) in enumerate(zip(ROUND_NAMES, coordinator.rounds, strict=True)):
         opened, sealed, published = (report[f"{event}_ms"] / 1000 for event in ("opened", "sealed", "finished"))
-        times = {key: np.array([vars(firm)[key][index]["time"] for firm in firms]) for key in ("tables", "blends")}
+        times = {key: np.array([vars(f)[key][index]["time"] for f in firms]) for key in ("tables", "blends", "served")}
         uploads = [(f, event["time"]) for f in firms for event in f.uploads if event["round_id"] == report["round_id"]]
         senders, upload_times = zip(*uploads, strict=True)
         label = f"{name}: upload" + (f" ({len(senders)} firms)" if len(senders) != len(firms) else "")
         yield describe_phase(label, senders, opened, np.array(upload_times), max(f.limits[index] for f in firms))
         cpu_seconds = divide_time(coordinator.samples, sealed, published)[0]
         yield [f"{name}: build", "", "", "", f"{published - sealed:.1f}", f"{cpu_seconds:.1f} CPU s", *[""] * 6]
-        limit = len(firms) * report["size"] * 8 / 1e9
+        # A later table travels as a patch.
+        limit = 0 if index else len(firms) * report["size"] * 8 / 1e9
         yield describe_phase(f"{name}: table served", firms, published, times["tables"], limit, "node")
-        yield describe_phase(f"{name}: blend", firms, published, times["blends"], 0)
-        yield [f"**{name}: in all**", "", "", "", f"**{times['blends'].max() - opened:.1f}**", *[""] * 7]
+        yield describe_phase(f"{name}: blend written", firms, published, times["blends"], 0)
+        yield describe_phase(f"{name}: blend served", firms, published, times["served"], 0, "node")
+        yield [f"**{name}: in all**", "", "", "", f"**{times['served'].max() - opened:.1f}**", *[""] * 7]
 
 
 def list_request_groups(coordinator, firms):
@@ -70,7 +72,7 @@ def list_request_groups(coordinator, firms):
     )
     seconds, is_in_round = np.concatenate(times), np.zeros(len(latencies), bool)
     for index, report in enumerate(coordinator.rounds):
-        end_time = max(firm.blends[index]["time"] for firm in firms) + 1
+        end_time = max(firm.served[index]["time"] for firm in firms) + 1
         is_in_round |= (seconds + 1 > report["opened_ms"] / 1000) & (seconds < end_time)
     groups = {"All": latencies, "During rounds": latencies[is_in_round], "Client idle": latencies[~is_busy]}
     groups["Client busy"] = latencies[is_busy]
@@ -80,9 +82,18 @@ def list_request_groups(coordinator, firms):
         yield [name, f"{len(values):,}", *(f"{value:.1f}" for value in np.quantile(values, [0.5, 0.99, 0.999, 1]))]
 
 
+def list_served_events(firm):
+    """Return the first decision with each round's table and its blend."""
+    times = {(version, digest): time for version, digest, time in firm.first_decisions}
+    pairs = zip(firm.tables, firm.blends, strict=True)
+    return [{"time": times[table["table_version"], blend["blend_digest"]]} for table, blend in pairs]
+
+
 def print_report(directory):
     coordinator = load_record(next(directory.rglob("coordinator.npz")))
     firms = list(map(load_record, sorted(directory.rglob("firm-*.npz"))))
+    for firm in firms:
+        firm.served = list_served_events(firm)
     print(f"{len(firms)} firms, {sum(firm.row_count for firm in firms):,} rows.\n")
     columns = ["Phase", "Limit, s", "Half", "90%", "Last", "Computing", "Waiting for the core", "Disk", "Network"]
     columns += ["Asleep", "Finished", "The last machine, and its seconds in those states"]
