@@ -4,6 +4,7 @@ import errno
 import itertools
 import os
 import shutil
+from dataclasses import replace
 from unittest import mock
 
 import numpy as np
@@ -14,11 +15,12 @@ from fedrouter.client.ledger.state import NO_INDEX, WithholdReason
 from fedrouter.client.ledger.steps import FirstLedger
 from fedrouter.client.summarize import summarizer, totals, windows
 from fedrouter.client.summarize.summarizer import create_summary
-from fedrouter.errors import LedgerError
+from fedrouter.errors import InvalidLogError, LedgerError
 from fedrouter.formats.erasure_log import ErasureEntry
 from fedrouter.formats.federation import MIN_CELL_SIZE, MIN_CENTROID_SIZE
 from fedrouter.formats.identifiers import Identifier, hash_identifier
 from tests.unit.client.test_incremental_rounds import (
+    DAY_MS,
     FEEDBACK_NAMES,
     ORDINARY_STEPS,
     RARE_STEPS,
@@ -151,7 +153,7 @@ def test_feedback_in_a_later_step_finds_the_logged_row_of_its_request(create_fir
     assert (history.stores[0].load_ledger().queries.values["withhold_reasons"] == WithholdReason.DUPLICATE).sum() > 10
 
 
-def test_erased_repeat_of_an_earlier_step_is_in_no_sum(create_first_log):
+def test_first_log_after_an_erasure_takes_one_pass(create_first_log):
     history = create_first_log(0)
     history.append_queries(200)
     rows = [row for row in history.files[history.list_log_names()[0]][:30] if row["model"] == "small"]
@@ -161,8 +163,28 @@ def test_erased_repeat_of_an_earlier_step_is_in_no_sum(create_first_log):
             ErasureEntry(identifiers=frozenset([Identifier("client", hash_identifier("client", "client-7"))]))
         ]
     check_against_one_pass(history)
-    assert history.step_count
+    assert not history.step_count
     assert history.stores[0].load_ledger().queries.values["withhold_reasons"][:30].any()
+
+
+def test_key_of_two_queries_in_different_steps_is_refused(create_first_log):
+    (history := create_first_log(1)).append_queries(400)
+    first_row = next(row for row in history.files[history.list_log_names()[0]] if row["model"] == "small")
+    history.append_rows([history.create_rows(1)[0] | {name: first_row[name] for name in ("query_id", "model")}])
+    store, source = history.stores[0], history.open_log(history.stores[0])
+    with pytest.raises(InvalidLogError, match="1 values of query_id each belong to several"), store.hold_lock():
+        store.run_pass(lambda ledger: create_summary(ledger, source, "firm", history.pool, SPACE, history.settings))
+    assert history.step_count > 1 and not list(store.directory.glob("blocks/*"))
+
+
+def test_first_steps_may_have_only_rows_beyond_the_maximum_age(create_first_log):
+    (history := create_first_log(0)).append_queries(300)
+    history.now_ms += 3 * DAY_MS
+    history.append_queries(600)
+    history.settings = replace(history.settings, max_age_days=1)
+    with mock.patch.object(history.stores[0], "load_ledger", wraps=history.stores[0].load_ledger) as load_ledger:
+        check_against_one_pass(history)
+    assert history.step_count > 3 and load_ledger.call_count == 1
 
 
 def test_full_disk_at_any_write_leaves_no_block_and_the_same_summary(create_first_log):

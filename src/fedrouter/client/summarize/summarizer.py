@@ -313,7 +313,8 @@ def create_summary(
     min_time_ms, log_read = settings.get_min_time_ms(now_ms), None
     if isinstance(ledger, PartialLedger):
         log_read = load_affected_records(ledger, source, pool, conditions, min_time_ms)
-    elif isinstance(ledger, FirstLedger) and not ledger.queries.count:
+    elif isinstance(ledger, FirstLedger) and not (ledger.queries.count or ledger.header.erasures):
+        # An erased row withholds its near copies anywhere in the log, which a step does not load.
         (log_read := LogRead(ledger.header, source, pool)).start_step(FIRST_STEP_ROW_COUNT)
     # Every step of a first log has these sizes, so none of its rows counts as an earlier one.
     sizes = get_ledger_sizes(ledger)
