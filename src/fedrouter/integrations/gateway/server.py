@@ -53,7 +53,7 @@ _HTTP_LIMITS = HttpLimits(request_timeout_seconds=120, max_template_count=8192, 
 _HEARTBEAT_TIMEOUT_SECONDS = 60
 # A collection stops all streams, for about 1 ms per 1,000 objects. So the young generations stay small, and a full
 # collection, which requests leave no work for, is rare.
-_GC_THRESHOLDS = 500, 0, 3000
+_GC_THRESHOLDS = 2000, 1, 500
 
 _logger = logging.getLogger(__name__)
 
