@@ -49,6 +49,28 @@ def test_overload_is_refused_while_the_worker_stays_busy_and_its_queue_short(clo
     assert len(delays) >= 500 * int(16 * min(load, 1)) and max(delays[-5000:]) < 0.1 and max(delays) < 0.6
 
 
+def test_pauses_after_an_overload_do_not_prolong_it(clock):
+    async def count_refusals(arrival_count, seconds):
+        """Run one iteration of the event loop."""
+        clock.now += seconds
+        results = [admission.find_refusal(1000) or admission.admit_request(1000) for _ in range(arrival_count)]
+        await asyncio.sleep(0)
+        return sum(isinstance(result, str) for result in results)
+
+    async def run_iterations():
+        nonlocal admission
+        admission = Admission(10**6, 10**9)
+        assert sum([await count_refusals(48, 0.02) for _ in range(100)])
+        for _ in range(20):
+            await count_refusals(0, 0.001)
+        # At half of the capacity, with a pause of 0.4 s after every 0.7 s.
+        iterations = ([(8, 0.02)] * 10 + [(160, 0.4)] + [(8, 0.02)] * 25) * 5
+        assert not sum([await count_refusals(*iteration) for iteration in iterations])
+
+    admission = None
+    asyncio.run(run_iterations())
+
+
 def test_burst_waits_and_a_caller_that_leaves_gives_up_its_turn(clock):
     async def admit_burst():
         admission = Admission(10**6, 10**9)

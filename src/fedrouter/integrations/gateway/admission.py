@@ -15,6 +15,8 @@ _MAX_BATCH_COUNT, _MAX_BATCH_DELAY_SECONDS = 64, 0.015
 _SIZE_PER_START = 64 << 10
 # A burst may make a request wait for the first time. From a refusal on the second applies, until a second has none.
 _MAX_BURST_WAIT_SECONDS, _MAX_OVERLOAD_WAIT_SECONDS, _OVERLOAD_SECONDS = 0.5, 0.05, 1.0
+# An overload also ends once this many requests in a row have started without waiting.
+_RECOVERY_START_COUNT = 4 * _MAX_START_COUNT
 # The queue's rate is known once it has existed for this long. A shorter pause of the worker refuses nothing.
 _MIN_QUEUE_SECONDS = 0.25
 
@@ -38,7 +40,7 @@ class Admission:
         # Since the queue was last empty. The count includes the starts that were under way then.
         self._queue_start_time, self._dequeued_count = 0.0, 0
         self._overload_end_time = self._batch_time = -math.inf
-        self._saved_count, self.is_shedding = 0, False
+        self._saved_count, self._unqueued_count, self.is_shedding = 0, 0, False
         self._loop = asyncio.get_running_loop()
 
     def set_limits(self, max_request_count: int, max_size: int) -> None:
@@ -69,9 +71,12 @@ class Admission:
                 self._queue_start_time, self._dequeued_count = ticket.arrival_time, _MAX_START_COUNT
             ticket.turn = self._loop.create_future()
             self._queue.append(ticket)
-            self._queued_count += ticket.start_count
+            self._queued_count, self._unqueued_count = self._queued_count + ticket.start_count, 0
         else:
             self._count_start(ticket)
+            self._unqueued_count += 1
+            if self._unqueued_count == _RECOVERY_START_COUNT:
+                self._overload_end_time = -math.inf
         return ticket
 
     def release_body(self, ticket: Ticket) -> None:
