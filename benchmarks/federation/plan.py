@@ -22,7 +22,7 @@ FEDROUTER = (sys.executable, "-m", "fedrouter")
 @dataclass(frozen=True)
 class Plan:
     directory: Path
-    # One for each coordinator. Several share the store at `database_url`, and members prefer the last, which is lost.
+    # One for each coordinator. Several share the store at `database_url`, and the last of them is lost.
     hosts: list[str]
     database_url: str | None
     port: int
@@ -67,7 +67,7 @@ def write_plan(plan):
     admin = initialize_coordinator(
         plan.directory / "coordinator",
         world.model_specs,
-        [f"https://{host}:{plan.port - index}" for index, host in enumerate(plan.hosts)][::-1],
+        [f"https://{host}:{plan.port - index}" for index, host in enumerate(plan.hosts)],
         database_url=plan.database_url,
         embedder=resolve_embedder("default"),
         ca_certificate=authority.certificate.decode(),
