@@ -1,6 +1,7 @@
 """A reply that a coroutine reads while it arrives."""
 
 import asyncio
+import copy
 import math
 import time
 
@@ -95,7 +96,8 @@ class HttpReply(PendingReply):
 
     def _wait_for_data(self) -> "asyncio.Future[None]":
         if self._connection is None:
-            raise self._error or TransferError("the reply has ended")
+            # The stored error must get no traceback, whose frames refer to this reply.
+            raise copy.copy(self._error) or TransferError("the reply has ended")
         self._connection.set_reading(is_paused=False)
         self._connection.set_timeout(self._timeout_seconds)
         self._waiter = self._connection.loop.create_future()

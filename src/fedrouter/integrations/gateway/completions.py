@@ -136,13 +136,19 @@ class CompletionService:
         ticket = self._admission.admit_request(len(body))
         task = connection.reply_from_task(self._serve_request(api, fields, grant, connection, head, body, ticket))
         # A task that is cancelled before its first step runs no `finally`.
-        task.add_done_callback(lambda _: self._admission.end_request(ticket))
+        task.add_done_callback(functools.partial(self._end_request, ticket))
 
     def interrupt_streams(self) -> None:
         """End each call with an error, also one that begins later."""
         self._is_interrupting = True
         for call in (*self._calls, *self._streams):
             call.upstream.interrupt_call()
+
+    def _end_request(self, ticket: Ticket, task: "asyncio.Task[bytes]") -> None:
+        """The connection has already replied with the task's result."""
+        self._admission.end_request(ticket)
+        if not task.cancelled() and (error := task.exception()) is not None:
+            _clear_frames(error)
 
     async def _serve_request(
         self, api: Api, fields: HeadFields, grant: Grant, connection: HttpConnection, head: RequestHead, body: bytes,
@@ -258,7 +264,8 @@ class CompletionService:
                 # Otherwise its stall has already counted, or the shutdown has ended it.
                 elif _get_hedge_answer(call) is None and not call.upstream.is_interrupted:
                     exchange.routing.record_failure(attempt, error.kind, error.retry_after_seconds)
-                exchange.failures.append((error.with_traceback(None), attempt.decision))
+                _clear_frames(error)
+                exchange.failures.append((error, attempt.decision))
             except BaseException as error:
                 self._cancel_hedge(call)
                 try:
@@ -290,7 +297,8 @@ class CompletionService:
             return None
         try:
             return await routing.start_attempt(exchange.request.messages, may_add_model)
-        except FedRouterError:
+        except FedRouterError as error:
+            _clear_frames(error)
             return None
 
     def _watch_calls(self) -> None:
@@ -414,6 +422,11 @@ class CompletionService:
         call.upstream.close()
         duration_seconds = self._router.clock.get_time() - call.attempt.call.start_time
         self._metrics.count_upstream_call(call.attempt.decision.model, outcome, duration_seconds)
+
+
+def _clear_frames(error: BaseException) -> None:
+    """Frames that refer to their exception form a cycle, which holds the request's body until a full collection."""
+    error.__traceback__ = error.__context__ = error.__cause__ = None
 
 
 def _get_hedge_answer(call: _Call) -> _Call | None:
