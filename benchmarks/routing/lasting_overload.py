@@ -143,7 +143,10 @@ def replay_log(federation, node):
 
 
 def run_case(federation, caller, name, traffic, arguments):
-    with federation.run_node(python=arguments.python) as node, contextlib.ExitStack() as stack:
+    with (
+        federation.run_node(1, "--audit-size-mib=1024", python=arguments.python) as node,
+        contextlib.ExitStack() as stack,
+    ):
         for _ in range(arguments.busy_processes):
             stack.enter_context(run_process(pin_command(node.cpus, [sys.executable, "-c", "while True: pass"])))
         with measure_peaks(node) as peaks:

@@ -126,6 +126,7 @@ class DecisionEngine:
         if table is not None and table.version >= version:
             return table
         if version == 0:
+            self._loader.note_missing_table()
             raise RetryLaterError("the node has no table that it may serve yet", "no_table")
         if time.monotonic() >= self._load_retry_time:
             try:

@@ -1,11 +1,16 @@
 """Blending is the follower's work, and it is done once for each table and blend."""
 
+import contextlib
 import dataclasses
+import shutil
 from unittest import mock
 
 import pytest
 
+from fedrouter.errors import RetryLaterError
 from fedrouter.policy.table.routing_table import RoutingTable
+from fedrouter.router.engine import DecisionEngine
+from fedrouter.router.state.counters import create_counters
 from fedrouter.router.state.table_loader import TableLoader
 from fedrouter.router.state.table_store import TableStore
 from tests.support.routing import create_blend, create_embeddings
@@ -36,6 +41,24 @@ def test_running_worker_does_not_blend_if_the_blend_changes_during_a_preparation
     follower.refresh_blend(9)
     assert worker.has_new_blend(9)
     assert worker.load_table(9).blend_digest == new_blend.digest
+
+
+@pytest.mark.parametrize("is_new_node", [True, False])
+def test_only_a_new_nodes_waiting_worker_starts_without_a_blend_that_follows_its_table(
+    publisher, settings, is_new_node
+):
+    if is_new_node:
+        shutil.rmtree(settings.data_directory / "prepared")
+    follower, worker, table = TableLoader(settings), TableLoader(settings), publisher.tables[9]
+    state = mock.Mock(get_word=lambda _: 0, get_block_changes=int)
+    engine = DecisionEngine(settings, state, worker, create_counters(1)[0])
+    with contextlib.closing(engine), pytest.raises(RetryLaterError, match="no table"):
+        engine.get_table()
+    follower.prepare_table(table)
+    (blend := create_blend(table)).save(settings.get_blend_path())
+    assert worker.load_table(9).blend_digest == (None if is_new_node else blend.digest)
+    follower.refresh_blend(9)
+    assert worker.has_new_blend(9) == is_new_node and worker.load_table(9).blend_digest == blend.digest
 
 
 def test_unchanged_blend_that_is_written_again_is_not_applied_again(publisher, settings):

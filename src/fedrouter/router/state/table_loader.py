@@ -58,6 +58,7 @@ class TableLoader:
         self.embedders = EmbedderStore(settings)
         self._loaded_source = self._prepared_path = ""
         self._loaded_table: RoutingTable | None = None
+        self._is_new_node, self._has_awaited_first_table = not os.path.exists(self._prepared_directory), False
         self._unstored_blend: Blend | None = None
         self._path_digest = compute_digest(os.fsencode(self._blend_path.absolute()))[:16]
         self.set_prices(settings.prices)
@@ -107,13 +108,17 @@ class TableLoader:
         """Return whether the follower has prepared another file for `version` than `load_table` used last."""
         return (path := self._find_prepared_path(version)) is not None and _get_source(path) != self._loaded_source
 
+    def note_missing_table(self) -> None:
+        """A worker that waits for a new node's first table counts as running: no prepared file is older than it."""
+        self._has_awaited_first_table = self._is_new_node
+
     def load_table(self, version: int) -> RoutingTable:
         """If the blend file has changed since the follower prepared `version`, a running worker takes that result.
 
         Blending would stall its decisions for a second, and the follower is about to prepare the new blend.
         """
         path = self._find_prepared_path(version) or self._get_prepared_path(version)
-        if self._loaded_table is not None and not os.path.exists(path):
+        if (self._loaded_table is not None or self._has_awaited_first_table) and not os.path.exists(path):
             with contextlib.suppress(OSError):
                 paths = self._prepared_directory.glob(f"[!.]*-{self._price_digest}-{self._path_digest}-{version}")
                 path = str(max(paths, key=os.path.getmtime, default=path))
