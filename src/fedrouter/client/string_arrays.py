@@ -69,4 +69,9 @@ def convert_strings(strings: pa.Array, is_selected: pa.Array, convert: Callable[
     if not is_selected.true_count:
         return strings
     replacements = pa.array(convert(strings.filter(is_selected).to_pylist()), pa.string())
-    return pc.replace_with_mask(strings, is_selected, replacements)
+    return replace_strings(strings, is_selected, replacements)
+
+
+def replace_strings(strings: pa.Array, is_selected: pa.Array, replacements: pa.Array) -> pa.Array:
+    is_whole = len(replacements) == len(strings)
+    return replacements if is_whole else pc.replace_with_mask(strings, is_selected, replacements)

@@ -22,6 +22,7 @@ from fedrouter.client.string_arrays import (
     get_string_buffers,
     hash_texts,
     join_strings,
+    replace_strings,
     select_strings,
     trim_strings,
 )
@@ -101,8 +102,9 @@ def extract_texts(
     if excerpts is not None:
         pairs = zip(texts, list_values(excerpts.take(decoded_rows)), strict=True)
         texts = [cell if isinstance(text, Problem) and cell and isinstance(cell, str) else text for text, cell in pairs]
-    problems[decoded_rows] = [text if isinstance(text, Problem) else Problem.NONE for text in texts]
-    strings = convert_strings(strings, needs_decoding, lambda _: list(map(str, texts)))
+    for index in [index for index, text in enumerate(texts) if not isinstance(text, str)]:
+        problems[decoded_rows[index]], texts[index] = texts[index], ""
+    strings = replace_strings(strings, needs_decoding, pa.array(texts, pa.string()))
     indices = np.flatnonzero(problems[rows] == Problem.NONE)
     return RowTexts(rows[indices], select_strings(strings, indices), decoded_rows)
 

@@ -130,14 +130,18 @@ class WordCounts:
 
     def create_word_list(self, earlier_common_words: bytes | None = None) -> WordList:
         """`earlier_common_words` are the `common_words` of the latest list that had them."""
-        lexicon, counts = self._lexicon, _complete_counts(self._counts[: self._count_rows()])
-        text_counts, text_count = counts[_TEXT_ROW].astype(np.int64), int(counts[_TEXT_ROW, :_KIND_SIZE].sum())
+        lexicon, counts = self._lexicon, self._counts[: self._count_rows()]
+        text_counts = _complete_counts(counts[[_TEXT_ROW]])[0].astype(np.int64)
+        text_count = int(text_counts[:_KIND_SIZE].sum())
         kinds = [slice(start, start + _KIND_SIZE) for start in range(0, _NAME_BIT_COLUMN, _KIND_SIZE)]
-        use_counts, name_counts = (counts[:, kinds[kind]].sum(1, np.int64)[self._word_rows] for kind in (0, -1))
+        use_counts, name_counts = (
+            counts[:, columns].sum(1, np.int64)[self._word_rows]
+            for columns in (np.s_[_KIND_SIZE:_NAME_COLUMN], kinds[-1])
+        )
         # A capitalized term that mostly stands inside a sentence is tested like any other word.
         may_be_name = lexicon.is_capitalized & (2 * name_counts[lexicon.folded_words] >= np.maximum(use_counts, 1))
         is_general, is_term = lexicon.is_general & ~may_be_name, lexicon.is_term & ~may_be_name
-        counts = counts[self._word_rows[used := np.flatnonzero(use_counts)]]
+        counts = _complete_counts(counts[self._word_rows[used := np.flatnonzero(use_counts)]])
         clients, matters, names = (_Concentration(counts[:, kind], text_counts[kind]) for kind in kinds[:-1])
         # A matter's unlabeled texts have several names, so the other names are no evidence of a usual rate.
         is_suspect = names.step_counts > 0
@@ -201,8 +205,8 @@ class WordCounts:
 
 
 def _complete_counts(counts: Array) -> Array:
-    """The kernel counts a labeled text only in the first two kinds, and an unlabeled one only in the third."""
-    counts, names = counts.copy(), slice(2 * _KIND_SIZE, _NAME_COLUMN)
+    """Change and return `counts`. The kernel adds a labeled text to the first two kinds, and any other to the third."""
+    names = slice(2 * _KIND_SIZE, _NAME_COLUMN)
     counts[:, BUCKET_COUNT] = counts[:, _KIND_SIZE + BUCKET_COUNT] = counts[:, names].sum(axis=1)
     counts[:, names][:, :-1] += counts[:, _KIND_SIZE : _KIND_SIZE + BUCKET_COUNT]
     return counts
