@@ -69,12 +69,12 @@ def main() -> None:
         case.fill_cache(executor)
 
     def compare_designs(table, evidence, _encoding, flagged_firms, damping, settings, executor):
-        regions = builder.fit_regions(evidence, settings, executor)
+        regions = table.arrays.region_centers, table.arrays.region_weights
         for name, patches in DESIGNS.items():
             with ExitStack() as stack:
                 for entry in patches:
                     stack.enter_context(patch.object(*entry))
-                codes = encoding.encode_centroids(evidence, regions, settings, executor)
+                codes = encoding.encode_centroids(evidence, *regions, settings, executor)
                 data = atoms.add_atom_arrays(table, evidence, codes, flagged_firms, damping, settings, executor)
             score = score_table(RoutingTable(data), case.queries, case.load_embeddings("current"))
             print(f"| {name} | {1000 * score.mean_regret:.1f} |", flush=True)

@@ -42,9 +42,9 @@ class LegalUploads:
     def get_table_path(self, round_index):
         return self.directory / f"{round_index}.table"
 
-    def load_summaries(self, round_index):
+    def load_summaries(self, round_index, is_sparse=True):
         paths = (self.get_summary_path(round_index, index) for index in range(self.firm_count))
-        return [Summary.from_bytes(path.read_bytes(), is_sparse=True) for path in paths]
+        return [Summary.from_bytes(path.read_bytes(), is_sparse=is_sparse) for path in paths]
 
     def load_previous_table(self, round_index):
         return RoutingTable.from_bytes(self.get_table_path(round_index - 1).read_bytes()) if round_index else None

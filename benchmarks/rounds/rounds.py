@@ -15,11 +15,15 @@ import tempfile
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from functools import partial
+from pathlib import Path
 
 import httpx
 
 from benchmarks.rounds import workload
+from benchmarks.rounds.legal_uploads import LegalUploads
+from fedrouter.formats.federation import EmbeddingSpace
 from fedrouter.formats.messages import PROTOCOL_HEADER_NAME, PROTOCOL_VERSION, FederationStatus
 from fedrouter.formats.table import decode_table
 from fedrouter.http.transport import CoordinatorConnection
@@ -137,6 +141,15 @@ def run_round(executor, admin, credentials, summaries, stalled_count, arguments)
     )
 
 
+def load_legal_summaries(cache_directory, firm_count):
+    """Return the summaries with 1% new rows, and the pool. Their space is renamed, so that no embedder is needed."""
+    uploads = LegalUploads(cache_directory, firm_count=firm_count)
+    uploads.fill_cache()
+    summaries = uploads.load_summaries(1, is_sparse=False)
+    space = EmbeddingSpace("legal-vectors", summaries[0].embedding_space.dimension)
+    return [replace(summary, embedding_space=space) for summary in summaries], uploads.world.model_specs
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--firms", type=int, default=400)
@@ -147,14 +160,20 @@ def main():
     parser.add_argument("--probe-rate", type=float, default=50, help="uploads, and polls, per second of a build")
     parser.add_argument("--seal-delay", type=float, default=0, help="seconds from the last upload to the seal")
     parser.add_argument("--credentials", help="the admin's, of a federation on other machines")
-    arguments = parser.parse_args()
-    summaries, cpus = workload.load_summaries(arguments.firms), sorted(os.sched_getaffinity(0))
+    parser.add_argument("--legal-cache", type=Path, help="upload legal texts' summaries, cached in this directory")
+    arguments, cpus = parser.parse_args(), sorted(os.sched_getaffinity(0))
+    if arguments.legal_cache:
+        summaries, models = load_legal_summaries(arguments.legal_cache, arguments.firms)
+    else:
+        summaries, models = workload.load_summaries(arguments.firms), None
     centroid_count = sum(len(summary.sizes) for summary in summaries)
     print(f"{arguments.firms} firms, {centroid_count} centroids, {len(summaries[0].to_bytes())} bytes per upload")
     if arguments.credentials:
         federation = workload.join_federation(summaries, arguments.credentials)
     else:
-        federation = workload.run_federation(summaries, cpus[: arguments.cores], replicated=arguments.replicated)
+        federation = workload.run_federation(
+            summaries, cpus[: arguments.cores], models, replicated=arguments.replicated
+        )
         cpus = cpus[arguments.cores :] or cpus
     with federation as (_, admin, credentials), workload.create_process_pool(SENDER_PROCESS_COUNT) as executor:
         os.sched_setaffinity(0, cpus)

@@ -70,7 +70,7 @@ def join_federation(summaries, admin_credentials, cluster=None):
 
 
 @contextlib.contextmanager
-def run_federation(summaries, cpus=None, **cluster_settings):
+def run_federation(summaries, cpus=None, models=None, **cluster_settings):
     """Yield (cluster, admin client, credentials by firm). The cluster's processes are confined to `cpus`."""
     BUILD_DIRECTORY.mkdir(parents=True, exist_ok=True)
     own_cpus, space = os.sched_getaffinity(0), summaries[0].embedding_space
@@ -79,7 +79,7 @@ def run_federation(summaries, cpus=None, **cluster_settings):
         os.sched_setaffinity(0, cpus or own_cpus)
         try:
             cluster = start_cluster(
-                directory, summaries[0].models, router_count=0, embedding_space=space.name, **cluster_settings
+                directory, models or summaries[0].models, router_count=0, embedding_space=space.name, **cluster_settings
             )
         finally:
             os.sched_setaffinity(0, own_cpus)

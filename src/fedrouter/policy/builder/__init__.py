@@ -30,9 +30,9 @@ from fedrouter.numerics.cores import count_usable_cores
 from fedrouter.numerics.task_pool import TaskPool
 from fedrouter.policy.builder.assembly import assemble_arrays
 from fedrouter.policy.builder.atoms import add_atom_arrays
-from fedrouter.policy.builder.atoms.encoding import encode_centroids
+from fedrouter.policy.builder.atoms.encoding import Encoding, encode_centroids
 from fedrouter.policy.builder.atoms.pursuit import load_pursuit
-from fedrouter.policy.builder.evidence import Evidence, sort_summaries, stack_cells, stack_centroids
+from fedrouter.policy.builder.evidence import Centroids, Evidence, sort_summaries, stack_cells, stack_centroids
 from fedrouter.policy.builder.incremental import IncrementalUpdate
 from fedrouter.policy.builder.incremental.periods import list_common_periods
 from fedrouter.policy.builder.model.cell_kernels import CELL_KERNELS
@@ -122,9 +122,10 @@ def build_table_data(
         stacked = stack_centroids(ordered, sample_weights or {}, executor)
         centroids = executor.submit(remove_private_directions, stacked, executor)
         regions = executor.submit(lambda: fit_regions(centroids.result(), settings, executor))
-        encoding = atom_executor.submit(
-            lambda: encode_centroids(centroids.result(), regions.result(), settings, atom_executor)
-        )
+        # A sequential table keeps earlier regions, which are a better start for the atoms. They are known only later.
+        encoding = None
+        if not (previous and previous.header.is_sequential):
+            encoding = atom_executor.submit(_encode_early, centroids, regions, settings, atom_executor)
         evidence = replace(stack_cells(ordered, stacked, pool, executor, task_list), **vars(centroids.result()))
         del stacked
         if previous and previous.header.embedding_space != evidence.embedding_space:
@@ -146,6 +147,9 @@ def build_table_data(
             previous = _fit_first_table(evidence, regions, header, settings, executor)
         fit = _fit_scores(evidence, regions, previous, header, settings, executor)
         table = add_task_arrays(_assemble_table(fit, header, executor), evidence, fit.flagged_firms, settings, executor)
+        if encoding is None or table.header.is_sequential:
+            table_regions = table.arrays.region_centers, table.arrays.region_weights
+            encoding = executor.submit(encode_centroids, evidence, *table_regions, settings, executor)
         if codes := encoding.result():
             table = add_atom_arrays(table, fit.update.evidence, codes, fit.flagged_firms, damping, settings, executor)
     return BuildResult(round_table(table), fit.flagged_firms)
@@ -155,6 +159,15 @@ def load_kernels() -> None:
     """Compile the builder's kernels, or read them from their cache. The first build would do it otherwise."""
     for load_kernel in (*TREE_KERNELS, *CELL_KERNELS, load_pursuit):
         load_kernel()
+
+
+def _encode_early(
+    centroids: Future[Centroids], regions: Future[Regions], settings: PolicySettings, executor: Executor
+) -> Encoding | None:
+    """Use the regions that the table will have unless it is sequential."""
+    centers, labels = regions.result()[:2]
+    weights = np.bincount(labels, centroids.result().sizes)
+    return encode_centroids(centroids.result(), centers.astype(np.float16), weights, settings, executor)
 
 
 def _select_executor(cell_count: int, executor: Executor) -> Executor:

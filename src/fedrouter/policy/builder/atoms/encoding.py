@@ -14,7 +14,7 @@ from fedrouter.numerics.clustering import run_on_chunks
 from fedrouter.policy.builder.atoms.dictionary import Dictionary, learn_dictionary
 from fedrouter.policy.builder.atoms.pursuit import pursue_atoms
 from fedrouter.policy.builder.evidence import Centroids
-from fedrouter.policy.builder.regions import Regions, normalize_rows
+from fedrouter.policy.builder.regions import normalize_rows
 from fedrouter.policy.builder.settings import PolicySettings
 
 # Of a larger round, every n-th firm is used. The dictionary is learned from every n-th of their centroids.
@@ -41,9 +41,9 @@ class Encoding(NamedTuple):
 
 
 def encode_centroids(
-    evidence: Centroids, regions: Regions, settings: PolicySettings, executor: Executor
+    evidence: Centroids, region_centers: Array, region_weights: Array, settings: PolicySettings, executor: Executor
 ) -> Encoding | None:
-    """Return None if the queries are no sums of atoms that form groups."""
+    """Start from a table's regions. Return None if the queries are no sums of atoms that form groups."""
     is_used = evidence.firms % (1 + len(evidence.firms) // _MAX_CENTROID_COUNT) == 0
     points, sizes, firms = evidence.centroids, evidence.sizes[is_used], evidence.firms[is_used]
     if not settings.max_atom_group_count or len(sizes) < _MIN_CENTROIDS_PER_DIMENSION * points.shape[1]:
@@ -51,9 +51,7 @@ def encode_centroids(
     points = points if is_used.all() else take_rows(points, np.flatnonzero(is_used), executor)
     shares = (sizes / sizes.sum()).astype(np.float32)
     center = sum_chunks(lambda rows: shares[rows] @ points[rows], len(points), executor).astype(np.float32)
-    order = np.argsort(-np.bincount(regions.labels, evidence.sizes), kind="stable")
-    # The precision is that of the table's centers.
-    centers = regions.centers[order].astype(np.float16) - center
+    centers = region_centers[np.argsort(-region_weights, kind="stable")] - center
     sample = slice(None, None, 1 + len(points) // _MAX_LEARNING_COUNT)
     variance = max(1 - float(center @ center), 1e-3)
     dictionary = learn_dictionary(points[sample] - center, sizes[sample], firms[sample], centers, variance, executor)

@@ -27,6 +27,8 @@ _LOADING_PRECISION, _MAX_LOADING_REVERSAL = 6.0, 0.1
 _MIN_OUTLIER_SAMPLE_COUNT, _MIN_OUTLIER_FIRM_COUNT = 100, 3
 # Later steps of the outliers' variances are halved, because full ones can alternate with the leaves' own variance.
 _UNDAMPED_UPDATE_COUNT = 5
+# A solver needs up to 17 MB per block of models, so a larger pool solves one tree at a time.
+_MAX_PARALLEL_BLOCK_COUNT = 4
 
 
 class RegionEffects:
@@ -60,7 +62,7 @@ class RegionEffects:
     def average_trees(self, precisions: Floats, weighted_sums: Floats, executor: Executor) -> tuple[Floats, Floats]:
         """Return the posterior means [K, M] averaged over the trees, and their variances."""
         posteriors = list(
-            executor.map(
+            (executor.map if len(self._design.similarity.blocks) <= _MAX_PARALLEL_BLOCK_COUNT else map)(
                 lambda index: self.create_solver(precisions, index).compute_posterior(weighted_sums)[:2],
                 range(len(self._design.trees)),
             )

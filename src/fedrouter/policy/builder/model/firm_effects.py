@@ -5,6 +5,7 @@ from concurrent.futures import Executor
 import numpy as np
 from numpy.typing import NDArray
 
+from fedrouter.numerics.grouping import rank_keys
 from fedrouter.policy.builder.model.cell_kernels import sum_normal_equations
 from fedrouter.policy.builder.model.design import Design, sum_cells
 from fedrouter.policy.builder.model.effects import ROOT_VARIANCE, Cells
@@ -32,6 +33,8 @@ class FirmEffects:
         basis_count, shape = 1 + selection_count + grader_count, (design.firm_count, design.model_count)
         self._design, self._settings, self._executor = design, settings, executor
         self._basis_count, self._selection_count = basis_count, selection_count
+        # In a large pool, a firm has tried few of the models.
+        self._sources, self._cell_sources = np.flatnonzero(design.sum_by_source(None)), rank_keys(design.firm_models)
         # The variance of the sources starts wide, so that the regions do not absorb a source's wrong level.
         self.variances = np.concatenate([[0.1], np.full(basis_count - 1, 1e-3), np.full(design.model_count, 1.0)])
         self._scales = np.ones((design.firm_count, len(self.variances)))
@@ -112,13 +115,18 @@ class FirmEffects:
     def _compute_normal_equations(self, residuals: Cells, weights: Cells, bases: list[Cells]) -> tuple[Floats, ...]:
         """Return each firm's Gram matrix as its parts [b, b], [M, b] and the diagonal [M], and its moments [b + M]."""
         design, features = self._design, np.column_stack([np.ones_like(weights), *bases])
-        rows, source_count = np.arange(len(features)), design.source_counts.size
-        grams, moments = (
-            sums.reshape(*design.source_counts.shape, *sums.shape[1:])
-            for sums in sum_normal_equations(
-                features, rows, residuals, weights, design.firm_models, source_count, self._executor
-            )
+        sums = sum_normal_equations(
+            features,
+            np.arange(len(features)),
+            residuals,
+            weights,
+            self._cell_sources,
+            len(self._sources),
+            self._executor,
         )
+        grams, moments = (np.zeros((*design.source_counts.shape, *values.shape[1:])) for values in sums)
+        sources = np.divmod(self._sources, design.model_count)
+        grams[sources], moments[sources] = sums
         return grams.sum(axis=1), grams[:, :, 0], grams[:, :, 0, 0], np.hstack([moments.sum(axis=1), moments[:, :, 0]])
 
     def _update_variances(self, squares: Floats, uncertainty_ratios: Floats) -> None:
