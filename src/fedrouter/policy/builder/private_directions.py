@@ -45,6 +45,8 @@ def remove_private_directions(evidence: CentroidsT, executor: Executor) -> Centr
         candidates = np.flatnonzero(shares > min_shares)
         for start in range(0, len(candidates), _BATCH_FILTER_COUNT):
             batch = candidates[start : start + _BATCH_FILTER_COUNT]
+            if _are_directions_shared(centroids, mean, filters[batch], counts, executor):
+                continue
             products = multiply_rows(centroids, filters[batch].T, executor)
             for index, firm in enumerate(batch):
                 scores = products[:, index] - mean @ filters[firm]
@@ -75,6 +77,19 @@ def _fit_unit_scores(offsets: Array, scores: Array, inverse: Array) -> Array:
         scores = offsets @ (inverse @ (scores @ offsets))
         scores /= np.linalg.norm(scores)
     return scores
+
+
+def _are_directions_shared(centroids: Array, mean: Array, filters: Array, counts: Array, executor: Executor) -> bool:
+    """Return whether enough firms have each of `filters` [n, D]. That is the usual case, and is tested in parallel."""
+    starts = np.append(0, np.cumsum(counts))
+
+    def sum_squares(firms: slice) -> Array:
+        scores = centroids[starts[firms.start] : starts[firms.stop]] @ filters.T - filters @ mean
+        return np.add.reduceat(scores**2, starts[firms] - starts[firms.start])
+
+    squares = np.concatenate(run_on_chunks(sum_squares, len(counts), executor, 2 * _BATCH_FIRM_COUNT))
+    firm_counts = np.count_nonzero(squares >= _MIN_THIRD_FIRM_SHARE * squares.max(axis=0), axis=0)
+    return bool(firm_counts.min() >= MIN_REGION_FIRM_COUNT)
 
 
 def _compute_mean(centroids: Array, executor: Executor) -> Array:
