@@ -29,7 +29,7 @@ def test_early_exits_give_the_results_of_the_full_rules(label):
 @pytest.mark.parametrize("max_cell_count", [2, 1000])
 @pytest.mark.parametrize("cell_type", [pa.string(), pa.large_string(), pa.dictionary(pa.int8(), pa.string())])
 def test_later_batches_get_the_labels_of_their_own_cells(monkeypatch, max_cell_count, cell_type):
-    monkeypatch.setattr(label_table, "_MAX_CELL_COUNT", max_cell_count)
+    monkeypatch.setattr(label_table, "MAX_CELL_COUNT", max_cell_count)
     labels = {None: [], "NULL": [], " Acme ": ["Acme"], "7.0": ["7"], "A; B": ["A; B", "A", "B"], "Beta": ["Beta"]}
     rng, seen_keys, names = np.random.default_rng(0), KeyIndex(), []
     for _ in range(20):
@@ -37,5 +37,5 @@ def test_later_batches_get_the_labels_of_their_own_cells(monkeypatch, max_cell_c
         found = read_labels(RawBatch(None, np.arange(4), {"client:client": pa.array(cells, cell_type)}), frozenset())
         expected = [(row, hash_identifier("client", label)) for row, cell in enumerate(cells) for label in labels[cell]]
         assert list(zip(*(array.tolist() for array in found.by_kind["client"]), strict=True)) == expected
-        names += found.names[0].list_new_names(seen_keys)
+        names += found.names[0].list_new_texts(seen_keys)
     assert sorted(filter(None, names)) == ["7", "A; B", "Acme", "Beta"]

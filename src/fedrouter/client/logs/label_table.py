@@ -23,20 +23,28 @@ from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.key_index import KeyIndex
 
 LABEL_KINDS: tuple[IdentifierKind, ...] = ("client", "matter")
-# A table with more cells starts anew. It then has about 40 MB.
-_MAX_CELL_COUNT = 1 << 18
+# A table with more cells starts anew. It then has about 60 MB.
+MAX_CELL_COUNT = 1_000_000
 
 
-class LabelNames(NamedTuple):
-    """The cells `texts[i]` for each i of `indices`, and a hash of each of those."""
+class LabelCells(NamedTuple):
+    """With `is_column`, each of `strings` is yet to be trimmed, and may spell a missing value."""
 
-    texts: Sequence[str]
-    indices: Array
+    strings: pa.Array
+    is_column: bool
     keys: Array
 
-    def list_new_names(self, seen_keys: KeyIndex) -> list[str]:
-        """Return the cells that `seen_keys` lacks, and add them to it."""
-        return list(map(self.texts.__getitem__, self.indices[seen_keys.add_keys(self.keys)[1]].tolist()))
+    def list_texts(self, rows: Array) -> list[str]:
+        strings = convert_identifiers(self.strings.take(rows)) if self.is_column else self.strings.take(rows)
+        return [text or "" for text in strings.to_pylist()]
+
+    def list_new_texts(self, seen_keys: KeyIndex) -> list[str]:
+        """Return the texts of the cells that `seen_keys` lacks, and add them to it."""
+        return self.list_texts(rows) if len(rows := seen_keys.add_keys(self.keys)[1]) else []
+
+
+def create_label_cells(strings: pa.Array, is_column: bool) -> LabelCells:
+    return LabelCells(strings, is_column, hash_texts(strings) + np.uint64(is_column))
 
 
 class DigestLists(NamedTuple):
@@ -64,33 +72,25 @@ class DigestLists(NamedTuple):
 class LabelTable:
     """The cells of one `role`: a kind of label, or "possible". Thread-safe.
 
-    With `is_column`, a cell is first trimmed and may spell a missing value. A label that `erased_digests` has only in
-    an earlier stored form also gets that digest.
+    A label that `erased_digests` has only in an earlier stored form also gets that digest.
     """
 
-    def __init__(self, role: str, is_column: bool, erased_digests: frozenset[int]) -> None:
-        self._role, self._is_column, self._erased_digests = role, is_column, erased_digests
+    def __init__(self, role: str, erased_digests: frozenset[int]) -> None:
+        self._role, self._erased_digests = role, erased_digests
         self._kinds, self._lock = [kind for kind in LABEL_KINDS if role in (kind, "possible")], threading.Lock()
-        self._clear_cells()
+        self._index, self._possible, self._certain = KeyIndex(), DigestLists(), DigestLists()
 
-    def _clear_cells(self) -> None:
-        self._index, self._texts, self._possible, self._certain = KeyIndex(), list[str](), DigestLists(), DigestLists()
-
-    def look_up_cells(self, cells: pa.Array) -> tuple[LabelNames, DigestLists, DigestLists]:
-        """Return the string `cells`, and by their indices the labels that they may name and those that they do."""
-        keys = hash_texts(cells) + np.uint64(self._is_column)
+    def look_up_cells(self, cells: LabelCells) -> tuple[Array, DigestLists, DigestLists]:
+        """Return an index for each cell, and by those the labels that it may name and those that it does."""
         with self._lock:
             # The counts differ if an exception has interrupted an earlier call.
-            if not self._index.key_count == len(self._texts) <= _MAX_CELL_COUNT:
-                self._clear_cells()
-            indices, new_rows = self._index.add_keys(keys)
+            if not self._index.key_count == len(self._certain.starts) - 1 <= MAX_CELL_COUNT:
+                self._index, self._possible, self._certain = KeyIndex(), DigestLists(), DigestLists()
+            indices, new_rows = self._index.add_keys(cells.keys)
             if len(new_rows):
-                new_cells = convert_identifiers(cells.take(new_rows)) if self._is_column else cells.take(new_rows)
-                texts = [text or "" for text in new_cells.to_pylist()]
-                possible, certain = zip(*map(self._hash_cell, texts), strict=True)
+                possible, certain = zip(*map(self._hash_cell, cells.list_texts(new_rows)), strict=True)
                 self._possible, self._certain = self._possible.add_lists(possible), self._certain.add_lists(certain)
-                self._texts += texts
-            return LabelNames(self._texts, indices, keys), self._possible, self._certain
+            return indices, self._possible, self._certain
 
     def _hash_cell(self, text: str) -> tuple[bytes, bytes]:
         """Return the packed digests of the labels that `text` may name, and of those that it does."""
@@ -108,4 +108,4 @@ def _has_content(label: str) -> bool:
     return (label.isascii() and label[:1].isalnum()) or bool(normalize_label(label))
 
 
-get_label_table = lru_cache(maxsize=6)(LabelTable)
+get_label_table = lru_cache(maxsize=3)(LabelTable)

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from fedrouter.client.logs.columns import RawBatch, decode_json_cell, normalize_name
 from fedrouter.client.logs.config import LogConfig
-from fedrouter.client.logs.label_table import LABEL_KINDS, LabelNames, get_label_table
+from fedrouter.client.logs.label_table import LABEL_KINDS, LabelCells, create_label_cells, get_label_table
 from fedrouter.client.logs.presets import PRESETS
 from fedrouter.client.logs.scalars import convert_identifiers, convert_type
 from fedrouter.formats.identifiers import NULL_SPELLINGS, PLACEHOLDERS, IdentifierKind, hash_identifier, is_own_key
@@ -64,7 +64,7 @@ class RowLabels(NamedTuple):
 
     by_kind: dict[IdentifierKind, Labels]
     possible: Labels
-    names: Sequence[LabelNames] = ()
+    names: Sequence[LabelCells] = ()
 
 
 def list_label_columns(config: LogConfig, kind: IdentifierKind) -> list[str]:
@@ -86,18 +86,18 @@ def read_labels(batch: RawBatch, erased_digests: frozenset[int]) -> RowLabels:
     """A label that `erased_digests` has only in an earlier stored form also gets that digest."""
     certain_parts: dict[IdentifierKind, list[Labels]] = {kind: [] for kind in LABEL_KINDS}
     possible_parts, names = [], []
-    for role, is_column, rows, cells in _read_label_cells(batch):
-        cell_names, possible, certain = get_label_table(role, is_column, erased_digests).look_up_cells(cells)
-        possible_parts.append(Labels(*possible.expand_lists(rows, cell_names.indices)))
+    for role, rows, cells in _read_label_cells(batch):
+        indices, possible, certain = get_label_table(role, erased_digests).look_up_cells(cells)
+        possible_parts.append(Labels(*possible.expand_lists(rows, indices)))
         if role in LABEL_KINDS:
-            certain_parts[role].append(Labels(*certain.expand_lists(rows, cell_names.indices)))
-            names.append(cell_names)
+            certain_parts[role].append(Labels(*certain.expand_lists(rows, indices)))
+            names.append(cells)
     by_kind = {kind: join_labels(parts) for kind, parts in certain_parts.items()}
     return RowLabels(by_kind, join_labels(possible_parts), names)
 
 
-def _read_label_cells(batch: RawBatch) -> Iterator[tuple[str, bool, NDArray[np.intp], pa.Array]]:
-    """Yield a role, whether the cells are a column's, row indices, and the string cell of each."""
+def _read_label_cells(batch: RawBatch) -> Iterator[tuple[str, NDArray[np.intp], LabelCells]]:
+    """Yield a role, row indices, and the cell of each."""
     for field_name, cells in batch.cells.items():
         role, separator, _ = field_name.partition(":")
         if separator and role == "metadata":
@@ -107,7 +107,7 @@ def _read_label_cells(batch: RawBatch) -> Iterator[tuple[str, bool, NDArray[np.i
                     pairs.setdefault(found_role, []).append((row, text))
             for found_role, entries in pairs.items():
                 rows, texts = zip(*entries, strict=True)
-                yield found_role, False, np.array(rows, np.intp), pa.array(texts, pa.string())
+                yield found_role, np.array(rows, np.intp), create_label_cells(pa.array(texts, pa.string()), False)
         elif separator and role in (*LABEL_KINDS, "possible"):
             if role == "possible" and (pa.types.is_fixed_size_binary(cells.type) or cells.type in _BINARY_TYPES):
                 cells = pa.array(
@@ -116,7 +116,7 @@ def _read_label_cells(batch: RawBatch) -> Iterator[tuple[str, bool, NDArray[np.i
             cells = cells.dictionary_decode() if pa.types.is_dictionary(cells.type) else cells
             is_string = pa.types.is_string(cells.type) or pa.types.is_large_string(cells.type)
             strings = convert_type(cells, pa.string()) if is_string else convert_identifiers(cells)
-            yield role, True, np.arange(len(cells)), strings
+            yield role, np.arange(len(cells)), create_label_cells(strings, True)
 
 
 def _iterate_labels(cell: Any) -> Iterator[tuple[str, str]]:

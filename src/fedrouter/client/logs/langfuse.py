@@ -11,11 +11,10 @@ from numpy.typing import NDArray
 
 from fedrouter.client.logs.columns import FieldRequest, RawBatch, decode_json_cell
 from fedrouter.client.logs.config import LogConfig
-from fedrouter.client.logs.label_table import LABEL_KINDS, LabelNames
+from fedrouter.client.logs.label_table import LABEL_KINDS, create_label_cells
 from fedrouter.client.logs.labels import Labels, RowLabels, join_labels, read_labels, request_label_fields
 from fedrouter.client.logs.readers import list_segments, map_batches
 from fedrouter.client.logs.scalars import hash_identifiers, match_labels, parse_timestamps
-from fedrouter.client.string_arrays import hash_texts
 from fedrouter.numerics.key_index import KeyIndex
 
 _OBSERVATION_DTYPE = np.dtype(
@@ -68,11 +67,10 @@ class LangfuseIndex:
                 add_labels((kind, is_trace), traces[rows], hashes)
             add_labels(("possible", True), traces[labels.possible.rows], labels.possible.hashes)
             if is_trace:
-                trace_names += [name for names in labels.names for name in names.list_new_names(seen_keys)]
+                trace_names += [name for names in labels.names for name in names.list_new_texts(seen_keys)]
             else:
                 observation_parts.append(_describe_observations(batch, traces, file_indices[batch.path]))
-        name_keys = hash_texts(pa.array(trace_names, pa.string()))
-        self._trace_names = LabelNames(trace_names, np.arange(len(trace_names)), name_keys)
+        self._trace_names = create_label_cells(pa.array(trace_names, pa.string()), False)
         self._labels = {key: _sort_labels(np.concatenate(parts)) for key, parts in label_parts.items()}
         # An updated observation is exported again, and an export can hold it in both tables. The last version counts.
         observations = np.concatenate(observation_parts)

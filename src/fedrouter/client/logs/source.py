@@ -37,6 +37,7 @@ from fedrouter.client.logs.config import Exclusions, JoinSettings, LogConfig, lo
 from fedrouter.client.logs.feedback_files import decrypt_cells, find_feedback_keys, is_feedback_file
 from fedrouter.client.logs.fingerprints import ContentDigests, FileListing
 from fedrouter.client.logs.joins import EmbeddingJoin, ScoreJoin
+from fedrouter.client.logs.label_table import MAX_CELL_COUNT
 from fedrouter.client.logs.labels import request_label_fields
 from fedrouter.client.logs.migration import compute_earlier_vectors
 from fedrouter.client.logs.model_names import ModelResolver
@@ -82,7 +83,6 @@ ResultT = TypeVar("ResultT")
 # Part of every fingerprint. Increment it when the same bytes would give other rows, so that clients read them again.
 _READER_VERSION = 9
 _MAX_MODEL_NAME_COUNT, _MAX_RECORDED_NAME_COUNT = 10_000, 1024
-_MAX_SEEN_LABEL_COUNT = 500_000
 
 
 @dataclasses.dataclass(frozen=True, eq=False)
@@ -214,8 +214,8 @@ class FileLog:
             seen_keys = KeyIndex()
             for texts, digests, labels in self._read_words(selection):
                 # Adding a label again changes nothing.
-                seen_keys = seen_keys if seen_keys.key_count < _MAX_SEEN_LABEL_COUNT else KeyIndex()
-                counts.add_labels(name for names in labels for name in names.list_new_names(seen_keys))
+                seen_keys = seen_keys if seen_keys.key_count < MAX_CELL_COUNT else KeyIndex()
+                counts.add_labels(name for names in labels for name in names.list_new_texts(seen_keys))
                 counts.add_texts(texts, digests)
 
         self.fill_totals("word-counts", counts, add_segments, (), space)

@@ -10,7 +10,7 @@ import numpy as np
 
 from fedrouter.client.logs.columns import MAX_INLINE_BATCH_ROW_COUNT, FieldRequest, RawBatch
 from fedrouter.client.logs.config import LogConfig
-from fedrouter.client.logs.label_table import LabelNames
+from fedrouter.client.logs.label_table import LabelCells
 from fedrouter.client.logs.report import Problem
 from fedrouter.client.logs.rows import RowConverter, create_field_request
 from fedrouter.client.logs.texts import label_texts, read_recorded_digests, read_texts
@@ -30,7 +30,7 @@ class BatchWords(NamedTuple):
 
     texts: LabeledTexts
     digests: Array
-    labels: Sequence[LabelNames]
+    labels: Sequence[LabelCells]
 
 
 def create_word_request(config: LogConfig, required_field: str) -> FieldRequest:
