@@ -49,10 +49,11 @@ def test_only_the_firms_with_a_private_direction_change(firm_count, expected_fir
     assert {evidence.firm_ids[firm] for firm in firms} == {f"firm-{firm}" for firm in expected_firms}
 
 
-def remove_from_specialist(other_firm_count, template_norm=0.0, template_rows=slice(0)):
+def remove_from_specialist(other_firm_count, template_norm=0.0, template_rows=slice(0), is_template_shared=False):
     """The first firm has a subject in half of its centroids, and `other_firm_count` firms have it in one each.
 
-    Return the centroids before and after the rule. The first firm's `template_rows` also have a phrase.
+    Return the centroids before and after the rule. The first firm's `template_rows` also have a phrase,
+    and so has the second firm's centroid if `is_template_shared`.
     """
     with ThreadPoolExecutor(1) as executor:
         evidence = stack_summaries(get_summaries("shared"), parse_model_pool(MODELS), {}, executor, ())
@@ -60,7 +61,7 @@ def remove_from_specialist(other_firm_count, template_norm=0.0, template_rows=sl
         own_rows, other_rows = np.flatnonzero(firms == 0), np.searchsorted(firms, 1 + np.arange(other_firm_count))
         rows = np.r_[own_rows[::2], other_rows]
         centroids[rows] = 0.3 * centroids[rows] + 0.6 * PHRASES[0]
-        centroids[own_rows[template_rows]] += template_norm * PHRASES[1]
+        centroids[np.r_[own_rows[template_rows], other_rows[: int(is_template_shared)]]] += template_norm * PHRASES[1]
         return centroids, remove_private_directions(replace(evidence, centroids=centroids), executor).centroids
 
 
@@ -68,6 +69,15 @@ def remove_from_specialist(other_firm_count, template_norm=0.0, template_rows=sl
 def test_subject_of_a_specialist_is_kept_if_two_other_firms_have_it(other_firm_count, expected_norm):
     before, after = (rows @ PHRASES[0] for rows in remove_from_specialist(other_firm_count))
     assert after[before > 0.45].mean() == pytest.approx(expected_norm, abs=0.1)
+
+
+@pytest.mark.parametrize(("other_firm_count", "expected_norm"), [(2, 0), (3, 0.6)])
+def test_template_that_a_second_firm_has_in_one_centroid_does_not_return_with_its_subject(
+    other_firm_count, expected_norm
+):
+    before, after = remove_from_specialist(other_firm_count, 0.4, slice(0, None, 2), True)
+    center = after[np.flatnonzero(before @ PHRASES[0] > 0.45)[:-other_firm_count]].mean(axis=0)
+    assert PHRASES[:2] @ center == pytest.approx([expected_norm, 0], abs=0.1)
 
 
 @pytest.mark.parametrize("template_norm", [0.15, 0.2, 0.3])

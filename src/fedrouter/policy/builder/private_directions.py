@@ -14,7 +14,7 @@ from fedrouter.numerics.chunked import multiply_rows, sum_chunks
 from fedrouter.numerics.clustering import compute_squared_norms, run_on_chunks
 from fedrouter.policy.builder.evidence import Centroids
 from fedrouter.policy.builder.regions import MIN_REGION_FIRM_COUNT, compute_spreads
-from fedrouter.policy.builder.shared_subjects import SharedSubject, add_shared_subjects, find_shared_subject
+from fedrouter.policy.builder.shared_subjects import SharedSubjects
 
 CentroidsT = TypeVar("CentroidsT", bound=Centroids)
 
@@ -33,7 +33,7 @@ def remove_private_directions(evidence: CentroidsT, executor: Executor) -> Centr
     noise_limits = _NOISE_FACTOR * (np.sqrt(counts) + np.sqrt(dimension)) ** 2
     if len(counts) < MIN_REGION_FIRM_COUNT or noise_limits.min() >= centroid_count:
         return evidence
-    sampling_variances, subjects = np.zeros(len(counts)), list[SharedSubject]()
+    sampling_variances, subjects = np.zeros(len(counts)), SharedSubjects(firms)
     deviations = np.sqrt(compute_spreads(centroids, executor) / (dimension * evidence.sizes))
     np.maximum.at(sampling_variances, firms, deviations**2)
     stops = np.cumsum(counts)
@@ -57,14 +57,14 @@ def remove_private_directions(evidence: CentroidsT, executor: Executor) -> Centr
                 if squares[firm] - peak > min_shares[firm] and np.count_nonzero(is_large) < MIN_REGION_FIRM_COUNT:
                     centroids, is_changed = centroids.copy() if centroids is evidence.centroids else centroids, True
                     rows = np.flatnonzero(is_large[firms])
-                    if subject := find_shared_subject(scores, deviations * np.linalg.norm(filters[firm]), firms, rows):
-                        subjects.append(subject)
-                    unit_scores = _fit_unit_scores(centroids[rows] - mean, scores[rows], inverse)
-                    centroids[rows] -= np.outer(unit_scores, unit_scores @ (centroids[rows] - mean))
+                    unit_scores = _fit_unit_scores(offsets := centroids[rows] - mean, scores[rows], inverse)
+                    centroids[rows] -= np.outer(unit_scores, unit_scores @ offsets)
+                    subjects.record_removal(rows, scores, deviations * np.linalg.norm(filters[firm]))
                     products[rows] = centroids[rows] @ filters[batch].T
         if not is_changed:
             break
-    add_shared_subjects(centroids, mean, subjects)
+    if centroids is not evidence.centroids:
+        subjects.restore_subjects(centroids, evidence.centroids, mean)
     return replace(evidence, centroids=centroids)
 
 

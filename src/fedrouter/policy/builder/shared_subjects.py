@@ -1,46 +1,60 @@
-"""Gives a specialist's centroids back the subject that other firms have too, as those firms' centroids show it.
+"""Gives a specialist's centroids back the subjects that other firms have too.
 
 `private_directions` compares volumes, so it also removes a shared subject that one firm asks about far more often.
 See journal/bug-template-rule-raises-regret.md.
 """
-
-from typing import NamedTuple
 
 import numpy as np
 
 from fedrouter.numerics.arrays import Array
 from fedrouter.policy.builder.regions import MIN_REGION_FIRM_COUNT
 
-# Another firm's centroid has the subject if its score, less this many deviations of its sampling noise, is this share
-# of the specialist's typical score. For a template of one or two firms, the share was at most 0.22.
-_NOISE_DEVIATION_COUNT, _MIN_SCORE_RATIO = 2.0, 0.35
+# Another firm's centroid has the same subject, or a related one, from these shares of the specialist's typical score.
+# For a template of one or two firms, the share was at most 0.22.
+_MIN_EQUAL_RATIO, _MIN_RELATED_RATIO = 0.8, 0.35
+# A score counts less this many deviations of its sampling noise.
+_NOISE_DEVIATION_COUNT = 2.0
 # It must also be this many times the other firms' RMS score. The mean of centroids that score high by chance would
 # restore a part of a weak template.
 _MIN_STANDARD_SCORE = 5.0
+# A subject's scores have one sign. Those of a template that only a part of a removed subject has are of both signs.
+_MIN_SKEW = 0.8
 
 
-class SharedSubject(NamedTuple):
-    rows: Array  # The centroids that lose the direction.
-    amounts: Array  # For each of `rows`; 1 for a typical centroid of the subject.
-    source_rows: Array  # The other firms' centroids of the subject.
-    source_weights: Array  # Each firm has the same total.
+class SharedSubjects:
+    """Records the directions that are removed from the centroids of `firms` [N]."""
 
+    def __init__(self, firms: Array) -> None:
+        self._firms, self._has_private_direction = firms, np.zeros(firms.max() + 1, np.bool_)
+        # For each direction: the rows that lose it, their score ratios, and the other firms' rows of its subject.
+        self._subjects: list[tuple[Array, Array, Array]] = []
 
-def find_shared_subject(scores: Array, deviations: Array, firms: Array, rows: Array) -> SharedSubject | None:
-    """`scores` [N] are along a direction that is removed from `rows`, and `deviations` [N] are their sampling noise."""
-    cubes = scores[rows] ** 3
-    typical_score = np.copysign(np.abs(cubes).sum(), cubes.sum()) / np.sum(scores[rows] ** 2)
-    ratios = scores / typical_score
-    min_ratio = max(_MIN_SCORE_RATIO, _MIN_STANDARD_SCORE * np.sqrt(np.mean(np.delete(ratios, rows) ** 2)))
-    is_source = ratios - _NOISE_DEVIATION_COUNT * deviations / abs(typical_score) >= min_ratio
-    is_source[rows] = False
-    source_counts = np.bincount(firms[is_source])
-    if np.count_nonzero(source_counts) < MIN_REGION_FIRM_COUNT - 1:
-        return None
-    return SharedSubject(rows, ratios[rows], np.flatnonzero(is_source), 1 / source_counts[firms[is_source]])
+    def record_removal(self, rows: Array, scores: Array, deviations: Array) -> None:
+        """`scores` [N] are along a direction that `rows` lose, and `deviations` [N] are their sampling noise."""
+        firms, cubes = self._firms, scores[rows] ** 3
+        typical_score = np.copysign(np.abs(cubes).sum(), cubes.sum()) / np.sum(scores[rows] ** 2)
+        ratios = scores / typical_score
+        bounds = ratios - _NOISE_DEVIATION_COUNT * deviations / abs(typical_score)
+        bounds[bounds < _MIN_STANDARD_SCORE * np.sqrt(np.mean(np.delete(ratios, rows) ** 2))] = 0
+        is_subject = abs(cubes.sum()) >= _MIN_SKEW * np.abs(cubes).sum()
+        if not is_subject or len(np.unique(firms[bounds >= _MIN_EQUAL_RATIO])) < MIN_REGION_FIRM_COUNT:
+            self._has_private_direction[firms[rows]] = True
+        bounds[rows] = 0
+        if firms[rows[0]] == firms[rows[-1]]:
+            # The nearest other firm may be the second one with a template.
+            bounds[firms == firms[bounds.argmax()]] = 0
+        source_rows = np.flatnonzero(bounds >= _MIN_RELATED_RATIO)
+        if len(np.unique(firms[source_rows])) >= MIN_REGION_FIRM_COUNT - 1:
+            self._subjects.append((rows, ratios[rows], source_rows))
 
+    def restore_subjects(self, centroids: Array, originals: Array, mean: Array) -> None:
+        """Give `originals` back to each firm that has lost only subjects of three firms.
 
-def add_shared_subjects(centroids: Array, mean: Array, subjects: list[SharedSubject]) -> None:
-    """Call this after the last removal, so that no source has a private direction of its own."""
-    for rows, amounts, source_rows, source_weights in subjects:
-        centroids[rows] += np.outer(amounts, np.average(centroids[source_rows] - mean, axis=0, weights=source_weights))
+        Any direction of another firm may hold a part of its template, so it gets the other firms' mean of the subject.
+        """
+        firms, is_private = self._firms, self._has_private_direction[self._firms]
+        np.copyto(centroids, originals, where=~is_private[:, None])
+        for rows, ratios, source_rows in self._subjects:
+            weights = 1 / np.bincount(firms[source_rows])[firms[source_rows]]
+            subject = np.average(centroids[source_rows] - mean, axis=0, weights=weights)
+            centroids[rows] += np.outer(ratios * is_private[rows], subject)
