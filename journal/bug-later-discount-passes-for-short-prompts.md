@@ -20,9 +20,11 @@ The earlier rows have tokens at the list prices. Each later row has no tokens, a
 
 No estimate is within 15% of both. The blend gives 0.022, which is too low in neither, and a request without a length costs the same in both. The firm knows its prices and can state them. A few later rows with tokens also end the doubt.
 
+A second model agreed that the limit is inherent, so it stands in `docs/guarantees.md`. Its `xfail` test, which asked for the lower price, is now the two tests below.
+
 | Option | Verdict |
 |---|---|
-| A fall is a discount, and a rise is longer prompts | Passes the test, and prices the second history at 0.62 of its bills, which passes `max_cost`. Not built |
+| A fall is a discount, and a rise is longer prompts | Prices the second history at 0.62 of its bills, which passes `max_cost`. Not built |
 | Compare the dispersion of the dollars before and after | Tells a discount from shorter prompts alone, but not from the second history. Not built |
 
 **Cost.** A firm that states `prices`, logs dollars at the list prices, and omits the documented `paid_shares` of 1 now has costs that are too high by its discount after a change of length in rows without tokens.

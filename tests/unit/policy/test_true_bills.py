@@ -358,14 +358,6 @@ def test_lasting_discount_is_a_price_after_two_batch_jobs(table):
     assert get_costs(blend_log(table, log))[0] == pytest.approx(0.5 * LIST_COSTS[0], rel=TOLERANCE)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: it passes for shorter prompts")
-def test_discount_on_all_models_in_later_dollars_applies_to_a_stated_length(table):
-    later_rows = create_log(11).replace_columns(timestamp=2)
-    later_rows = remove_tokens(later_rows.replace_columns(cost=0.6 * later_rows.cost))
-    costs = get_costs(blend_log(table, create_log(10).replace_columns(timestamp=1) + later_rows), 20_000)
-    assert costs == pytest.approx(0.6 * LIST_PRICES @ [20_000, 0, 500] / 1e6, rel=TOLERANCE)
-
-
 @pytest.mark.parametrize(
     ("earlier_share", "later_share", "prompt_factor"), [(1, 0.6, 1), (1, 0.6, 3), (0.6, 1, 1), (0.6, 0.6, 0.2)]
 )
