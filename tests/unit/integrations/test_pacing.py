@@ -53,9 +53,10 @@ async def wait_for_reads(reads, read_count):
 def test_requests_wait_only_in_a_busy_worker_with_many_streams(stream_count, cpu_share, is_batched):
     async def check():
         async with open_streams(stream_count, cpu_share) as (pacer, senders, reads):
-            for sender in senders:
-                sender.send(b"event")
-            await wait_for_reads(reads, stream_count)
+            for round_count in range(1, 20):
+                for sender in senders:
+                    sender.send(b"event")
+                await wait_for_reads(reads, round_count * stream_count)
             cancelled_task, *tasks = (asyncio.create_task(pacer.wait_for_batch()) for _ in range(3))
             await asyncio.sleep(0)
             assert [task.done() for task in tasks] == [not is_batched] * 2

@@ -15,10 +15,10 @@ from fedrouter.http.client import SocketPoller
 MIN_STREAM_COUNT = 64
 # A worker is busy while it exceeds this share of a core. The balance of its CPU time is clamped to the second value.
 _MAX_CPU_SHARE, _MAX_BALANCE_SECONDS = 0.85, 0.01
-# A busy worker reads each stream, and resumes its waiting requests, at these intervals.
-_ROUND_SECONDS, _BATCH_SECONDS = 0.05, 0.02
+# A busy worker reads each stream at least once in the first interval, and resumes its requests once in the second.
+_ROUND_SECONDS, _BATCH_SECONDS = 0.07, 0.015
 # A slice ends after this time, or after as long as the loop's other work has taken since the previous one.
-_MAX_SLICE_SECONDS = 0.003
+_MAX_SLICE_SECONDS = 0.0015
 # The pause after a slice that has left no readable socket, and after any other. The loop's timers count milliseconds.
 _IDLE_PAUSE_SECONDS, _MIN_PAUSE_SECONDS = 0.003, 0.001
 _READS_PER_WRITE = 16
@@ -32,13 +32,14 @@ class StreamPacer(SocketPoller):
         self._write_output, self._loop = write_output, asyncio.get_running_loop()
         # Of the latest slice.
         self._start_time = self._end_time = self._cpu_time = 0.0
-        self._balance_seconds, self._batch_time = 0.0, -math.inf
+        self._balance_seconds, self._batch_time = _MAX_BALANCE_SECONDS, -math.inf
         self._waiters: list[asyncio.Future[None]] = []
         self._loop.add_reader(self, self._read_without_delay)
 
     async def wait_for_batch(self) -> None:
         """Return at once, or in a busy worker together with the other callers of this interval."""
-        if self._balance_seconds < 0:
+        # The streams use up any balance, so that of a busy worker stays near 0.
+        if self._balance_seconds < _MAX_BALANCE_SECONDS / 2:
             if not self._waiters:
                 self._loop.call_later(self._batch_time + _BATCH_SECONDS - time.monotonic(), self._start_batch)
             self._waiters.append(future := self._loop.create_future())
@@ -76,7 +77,7 @@ class StreamPacer(SocketPoller):
         finally:
             self._end_time = now
             if len(self) < MIN_STREAM_COUNT:
-                self._balance_seconds = 0.0
+                self._balance_seconds = _MAX_BALANCE_SECONDS
                 self._loop.add_reader(self, self._read_without_delay)
             else:
                 self._loop.call_later(_IDLE_PAUSE_SECONDS if is_idle else _MIN_PAUSE_SECONDS, self._read_slice)
