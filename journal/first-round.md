@@ -104,6 +104,8 @@ took a read from 5.9 to 7.7 µs per row down to 4.0 to 6.1. Parquet takes 0.6.
 
 ## What stands in the way
 
+[text-pipeline.md](text-pipeline.md) continues from here, for everything before the ledger.
+
 - The first round is at 9 times its limit, and no line has over 7% of the samples. The text kernels take about 7 µs per row, and the ledger 5 to 6.
   Labels and digests are still computed in both passes.
 - A log with ascending timestamps and under 30,000 rows per month makes every row a candidate, so each is embedded twice.
