@@ -54,10 +54,12 @@ The whole first round went from 46.0, 48.7 and 51.2 s to 23.3, 24.3 and 25.5 s, 
 had the same bytes for the 2 million rows, RouterBench, and the untidy rows in all three formats. So did the output of the JSON and CSV readers for 23,000
 small random files. The node's embedding, excerpt and digest cost the same for single texts, and about 9% less in groups of 64.
 
+Code generated for AVX2 alone gave the same rows, in 10.1 µs instead of 22.9 for the 250,000.
+
 **Labels.** A cell's XXH3 leads to its digests, in a table that lasts for the process. A table of 262,144 cells that kept their texts started anew several times in the 20 million
 rows, which took 13.8 µs per row. It now has up to a million cells and no texts.
 
-**Hashes.** XXH3 is written out in Numba, because the library needs a Python object for each text: 0.35 µs per text and ID, against 0.1. A test compares both
+**Hashes.** XXH3 is written out in Numba, because the library needs a Python object for each text: 0.35 µs for a text and its ID, against under 0.2. A test compares both
 for each size up to 3,199 bytes.
 
 **The sample.** Candidates wait as text, up to 48 MiB or eight times the sample. Then the first rows of each stratum are embedded, until the others lie behind a dropped row.
@@ -71,7 +73,7 @@ now took about 10.3, 8.6, 7.6 and 6.6 µs. The first figure is scaled from a run
 
 ## Costs
 
-A fresh installation compiles about 4.7 s longer: the text kernels take 15.6 s instead of 10.9. The peak memory of the two passes is 100 to 160 MiB higher.
+A fresh installation compiles about 4.7 s longer: the text kernels take 15.6 s instead of 10.9, and a first summary of 20,000 rows 24.4 s instead of 19.4. The peak memory of the two passes is 100 to 160 MiB higher.
 
 ## What failed
 
@@ -84,7 +86,7 @@ A fresh installation compiles about 4.7 s longer: the text kernels take 15.6 s i
 
 ## What stands in the way
 
-- The two passes take three times the limit of the whole round. No loop has over a quarter of a kernel's samples, except the sum of token vectors with a third.
+- The two passes take three times the limit of the whole round. No loop has over a third of its kernel's samples.
 - The second pass repeats about 1.7 µs: Parquet 0.55, the lookup of words 0.6, and digests, labels and classification. Keeping the texts and their words
   would take over 500 bytes per row.
 - A cell with JSON messages is decoded in Python in each pass, for about 4 µs. So are labels in metadata.
