@@ -50,7 +50,7 @@ Rules were chosen on seeds 1 to 5, and failures on 101 and 104 prompted fixes. O
 |---|---|
 | An unentered cut to 30%, twice. The latest cells still hold rows from before it | 20% too high |
 | One token log among dollar logs | 24% |
-| [No output tokens, and most firms with unusual lengths](bug-long-requests-set-some-dollar-levels.md) | 4.5 times |
+| [No output tokens, and most firms with unusual lengths](bug-long-requests-set-some-dollar-levels.md), since fixed | 4.5 times |
 
 On seeds 201 to 204, before the testers' fixes, 46 of 56 were within 15%, and the worst was at 22%. Nine of the ten misses were one world's model without enough token sums, which was 20% too dear. We suspect a doubtful step from a false bill, and did not confirm it.
 

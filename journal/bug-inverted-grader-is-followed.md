@@ -19,7 +19,8 @@ sample without new rows, so a repeated command would have passed.
 
 **What remains.** An inverted grader of one or two models is followed with a warning. Its rows equal those of `test_only_routed_model_whose_grades_mirror_the_table_is_avoided`, and the scores are the firm's own statement.
 
-**Cost.** A firm whose three routed models all fail, each to the opposite of its estimate, needs `trusts_scores`. The check predicts 4,096 more rows, and the warning now skips one fit if no source falls with the estimates.
+**Cost.** A firm whose three routed models all fail, each to the opposite of its estimate, needs `trusts_scores`. The check takes 12 ms of the 119 ms of CPU time in which a blend of 40,000 vectors is created.
+The warning now skips a fit of 3 ms if no source falls with the estimates.
 
 **Tests.** Each of the six histories expects the refusal: `test_inverted_grader_is_refused`, the four tests with `is_refused` in `test_blend_graders.py`, and
 `test_faulty_grader_of_one_part_of_the_log_does_not_move_the_blended_choice`, which again requires the best model on real processes. `test_two_routed_models_that_fail_beside_explored_ones_are_not_refused` has the other side.

@@ -241,6 +241,6 @@ or a sequential table, which keeps the regions of its last full fit.
 
 **The cost on the ten families is larger than on text,** because their worlds have topics of one or two firms. On seed 301 with 100 firms, regret x 1,000 rose from 6.7 to 7.0 in `default`, from 17.0 to 18.9 in `nonlinear`
 and from 8.9 to 10.0 in `discrete`. With the rule switched off, those three return to their earlier values. Release 0.3.4 had 6.6, 17.9 and 8.9, so all three miss the aim of at most 5% worse. Skipping the rule for ready vectors would meet
-it, but every member knows that embedder too, and could decode the same templates. So the rule stays for all spaces.
+it, but every member knows that embedder too, and could decode the same templates. So the rule stays for all spaces. [Most of those topics were shared](bug-template-rule-raises-regret.md), and now return.
 
 A review by reading found three more limits of the rule. A firm with about half of all centroids is never tested, directions beyond a firm's eighth stay, and the shorter centroids overstate their firms' query variance. None was measured.
