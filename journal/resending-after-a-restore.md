@@ -22,6 +22,9 @@ A file is named after its offset in the stream. A deleted file, a failed write o
 
 A usage record older than 30 days is not sent, because the store keeps it in the totals after it has expired. An erasure overwrites both logs in place, which keeps the offsets.
 
+The firm's fault campaign (`--only store:restore`, 2,268 calls and 447 grades) then found every call and grade in the store, but 7 grades had got 404 in the seconds before their usage returned.
+No client repeats a 404. For up to a minute after a writer has recorded its gap, such a grade now gets 503.
+
 ## Cost
 
 Measured with 300,000 records on one core of a busy AMD EPYC.

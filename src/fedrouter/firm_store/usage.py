@@ -53,6 +53,9 @@ RETENTION_SECONDS = 31 * 86_400
 SILENCE_SECONDS = 6
 # After this long, nobody waits for a silent writer's records.
 _MAX_AWAITED_SECONDS = 3600
+# For this long after `add_loss`, a node may still send those records again.
+_MAX_RESEND_SECONDS = 60
+_LOSS_INFIX = "-lost-"
 EXPIRY_ROW_COUNT = 10_000
 # An erasure finds records by the starts of their labels, because whole ones can exceed the size of an index entry.
 LABEL_PREFIX_LENGTH = 200
@@ -306,7 +309,8 @@ def is_any_writer_behind(connection: Connection, start_time: int | None) -> tupl
     start_time = start_time or connection.execute(select(STORE_TIME)).scalar_one()
     is_awaited = ~writers.c.is_closed & (writers.c.heartbeat_time > STORE_TIME - _MAX_AWAITED_SECONDS)
     is_awaited &= writers.c.end_time.is_(None)
-    statement = select(writers).where(is_awaited & (writers.c.complete_time <= start_time)).limit(1)
+    is_resending = writers.c.writer_id.contains(_LOSS_INFIX) & (writers.c.end_time > STORE_TIME - _MAX_RESEND_SECONDS)
+    statement = select(writers).where((is_awaited & (writers.c.complete_time <= start_time)) | is_resending).limit(1)
     return start_time, connection.execute(statement).first() is not None
 
 
@@ -423,7 +427,7 @@ def add_loss(connection: Connection, writer_id: str, node: str, sequence: int, d
 
 
 def format_loss_id(writer_id: str, sequence: int) -> str:
-    return f"{writer_id}-lost-{sequence}"
+    return f"{writer_id}{_LOSS_INFIX}{sequence}"
 
 
 @TOPIC.procedure("shared")

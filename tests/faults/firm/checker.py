@@ -71,8 +71,12 @@ def check_activity(timeline):
 
 CHECKS = (*usage_checks.CHECKS, *service_checks.CHECKS, check_activity, check_anomalies)
 # What the nodes and the client give back to a store that has lost writes.
-# Conversations are lost, and a lost disk takes spend and grades.
+# Conversations are lost, and a budget can be spent again until its usage has returned.
 RESTORE_CHECKS = (
+    usage_checks.check_completed_calls_are_billed_to_their_user_and_matter,
+    usage_checks.check_each_delivery_has_one_usage_record,
+    usage_checks.check_acknowledged_grades_are_kept_once,
+    usage_checks.check_every_grade_is_accepted,
     usage_checks.check_report_counts_each_record_once,
     service_checks.check_only_calls_on_a_failed_machine_fail,
     service_checks.check_disk_stalls_are_bounded,

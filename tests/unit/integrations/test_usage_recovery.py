@@ -194,5 +194,7 @@ def test_usage_that_a_restored_store_has_lost_is_a_gap_until_it_is_sent_again(
         restore_store()
     record_call(2)
     assert "node" in [gap.node for gap in list_gaps(firm_store, None, month) if "lost" in gap.writer_id]
+    assert firm_store.run(usage.is_any_writer_behind, 1)[1]  # So a grade of the lost call gets 503, not 404.
     wait_until(lambda: send_missing_usage(firm_store, tmp_path, "node") or not list_gaps(firm_store, None, month))
     wait_until(lambda: send_missing_usage(firm_store, tmp_path, "node") or sum_month(firm_store, "cost") == 7)
+    assert not firm_store.run(usage.is_any_writer_behind, 1)[1]
