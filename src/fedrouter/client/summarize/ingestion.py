@@ -48,7 +48,7 @@ from fedrouter.numerics.ordered_tasks import Ticket, map_ordered_tasks
 _PART_RECORD_COUNT = 1 << 19
 _SECTIONS = _REGISTERING, _CLUSTERING, _GROUPING = range(3)
 _malloc_trim = getattr(ctypes.CDLL(None), "malloc_trim", None)
-_TRIM_WINDOW_COUNT, _BUFFERED_TRIM_WINDOW_COUNT = 16, 2
+_TRIM_WINDOW_COUNT, _BUFFERED_TRIM_WINDOW_COUNT, _MIN_TRIM_ROW_COUNT = 16, 2, 1 << 16
 _FULL_COLLECTION_THRESHOLD = 1000
 _MAX_READ_COUNT = 3
 
@@ -127,21 +127,20 @@ def _ingest_changed_segments(
         with closing(map_ordered_tasks(ingestion.add_window, windows, len(_SECTIONS), thread_count)) as row_counts:
             for window_index, row_count in enumerate(row_counts):
                 if window_index % trim_window_count == trim_window_count // 2:
-                    trim_heap()
+                    trim_heap(log_read.pending_row_count)
                 if settings.report_progress:
                     settings.report_progress(unloaded_row_count + row_count, row_count_estimate)
         needs_full_read = ingestion.finish_pass()
     log_read.finish(ledger)
-    if ledger.rows.count > _PART_RECORD_COUNT:
-        trim_heap()
+    trim_heap(ledger.rows.count - kept_row_count)
     for index, row in source.get_cut_rows() if isinstance(source, FileLogSource) else ():
         keep_known_row(ledger, row, log_read.changes.unread[index].segment_id)
     return int(np.count_nonzero(~np.isnan(ledger.rows.values["quality"][kept_row_count:]))), needs_full_read
 
 
-def trim_heap() -> None:
-    """Return the freed arrays of up to 32 MiB, such as those of a window or a fit, which glibc keeps in its arenas."""
-    if _malloc_trim:
+def trim_heap(row_count: int) -> None:
+    """Return the freed arrays of windows and fits, which glibc keeps. A small pass would only fault them in again."""
+    if _malloc_trim and row_count >= _MIN_TRIM_ROW_COUNT:
         _malloc_trim(0)
 
 

@@ -83,16 +83,16 @@ def load_affected_records(
 
 def load_step_records(ledger: PartialLedger, source: LogSource, log_read: LogRead) -> None:
     """Read the next step of a first log, and load each query of the earlier steps that one of its rows may be."""
-    trim_heap()
+    trim_heap(log_read.finished_row_count)
     log_read.start_step(min(STEP_ROW_COUNT, MAX_BUFFERED_VALUE_COUNT // ledger.origin.count))
     ledger.max_record_count = max(ledger.max_record_count, STEP_ROW_COUNT)
     _load_queries(ledger, log_read, list(find_step_queries(ledger, buffer_windows(ledger, log_read), source, log_read)))
 
 
 def _load_queries(ledger: PartialLedger, log_read: LogRead, parts: list[Array]) -> None:
-    trim_heap()
+    trim_heap(log_read.pending_row_count)
     ledger.load_queries(np.concatenate(parts), log_read.pending_row_count)
-    trim_heap()
+    trim_heap(log_read.pending_row_count)
     ledger.totals.unloaded_counts = Counter(ledger.totals.header.counts) - count_records(ledger)
 
 
