@@ -10,7 +10,7 @@ The first upload of 20 million rows peaked at 9.9 GiB, against a target of 2 GiB
 | While the log is read: the query index and the index of text digests | 73 |
 | Afterwards: the temporary arrays of freezing and summing | About 200 |
 
-The reader's memory does not grow with the rows.
+The pass that counts words stayed at 0.7 GiB for all 20 million rows.
 
 ## Options
 
@@ -52,13 +52,22 @@ One pass held one row more. The likely cause, which was not traced, is a collisi
 
 ## Results
 
-RESULTS
+`benchmarks.client.rounds --rows 20000000 --one-process` on one core of a shared AMD EPYC virtual machine with a load average of 20 to 30. Two runs, of which the first
+lacked the last `malloc_trim`. They include the reader's gains of the same release. "Before" is from [an earlier run](first-round.md#20-million-rows) under a higher load.
+
+| Round | Before: CPU s, peak MiB | Seconds | Peak MiB | Target |
+|---|---|---|---|---|
+| First upload | 947, 9,867 | 583, 574 | 1,835, 1,768 | 2 GiB |
+| First feedback | | 5.1, 4.3 | 1,295, 1,179 | |
+| Unchanged, a new model or a new price | 0.3 to 0.4, 1,142 | 0.3 to 0.5 | Up to 1,337 | 2 s |
+| 30 late grades | 2.5 to 3.2, 1,111 | 2.4 to 2.7 | Up to 1,120 | 2 s, missed |
+| 1% new | 35 to 42, 1,782 | 15.4, 18.2, 18.2, 19.3 | Up to 1,588 | 20 s in 2 GiB |
 
 | Change | Gain by itself |
 |---|---|
 | Steps of 1,048,576 rows | 20 million rows: from 9,867 to 2,206 MiB, rising by 35 MiB with each step |
 | Steps of 786,432 rows, `malloc_trim` between the phases, and untouched zeros for the means of loaded groups | 1,835 MiB, which was the peak of the first step. The last two alone took the seventh step of generated vectors from 1,545 to 1,333 MiB |
-| `malloc_trim` before the first step's freezing | 1,776 MiB |
+| `malloc_trim` before the first step's freezing | 1,768 MiB |
 | In a later round, one copy of all rows' values in place of three | Not measured apart |
 
 `tests/unit/client/test_first_log_steps.py` compares generated first logs with one pass, continues them for later rounds, and fills the disk at every fifth write. A real process with 3.4 million vectors
@@ -73,6 +82,7 @@ was killed with SIGKILL while it wrote each of its three steps, and then release
 
 ## What stands in the way
 
-- Each step scans the stored signatures and identifiers and reads most blocks, so a part of the time is quadratic. SCAN An index on disk would remove it.
+- Each step scans the stored signatures and identifiers and reads most blocks, so a part of the time is quadratic. The early steps took 14 s and the late ones 19 s, so that part is about 60 of the 574 s. A row takes 29 µs, against 23 in a log of 2 million.
+  An index on disk would remove it.
 - A rotation, an erasure, an edit and the answer to a hold still load the whole ledger, which takes over 5.7 GB for 20 million rows.
 - The wide search of a later round falls back to the whole ledger above 524,288 affected queries.

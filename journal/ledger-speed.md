@@ -54,4 +54,5 @@ ledger arrays as before.
 - An evaluation has 112 bytes, so reading one field of all takes 12 ms, and freezing does so over 100 times. A column for each field would save an estimated 0.6 µs per row. It would change every
   user of the records, and was not built.
 - The query index takes 0.45 µs per row for two passes of random accesses to 114 MB.
-LATER
+- A summary with 1% new rows in 2 million RouterBench texts takes 1.0 to 1.2 CPU s, against 1.5 to 2.0 before, in three alternating runs that include the reader's gains. The whole command with its blend and
+  30 feedback files takes 1.8 to 2.7 CPU s, against 2.1 to 2.7 and a target of 1 s. The ledger has about 0.7 s of that, half of it for scans that grow with the log. The word list and the blend have most of the rest.
