@@ -1,5 +1,6 @@
 """What keeps a coordinator responsive when all clients arrive at once."""
 
+import socket
 import ssl
 import threading
 import time
@@ -9,20 +10,23 @@ import trustme
 
 from fedrouter.client.upload.session import fetch_status, fetch_table
 from fedrouter.formats.credentials import Credentials
-from fedrouter.http import transport
 from fedrouter.http.transport import CoordinatorConnection
 from tests.support.coordinator import run_coordinator
 
 
-def test_handshake_may_outlast_the_connect_timeout(monkeypatch):
-    monkeypatch.setattr(transport, "CONNECT_TIMEOUT_SECONDS", 0.2)
+def test_connection_and_handshake_may_each_take_seconds():
     authority, context = trustme.CA(), ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     authority.issue_cert("127.0.0.1").configure_cert(context)
 
     class BusyServer(HTTPServer):
+        request_queue_size = 0
+
         def get_request(self):
+            # Until this connection leaves the queue, the kernel drops the client's SYN packets.
+            time.sleep(2.5)
+            super().get_request()[0].close()
             connection, address = super().get_request()
-            time.sleep(1)
+            time.sleep(2)
             return context.wrap_socket(connection, server_side=True), address
 
     class Handler(BaseHTTPRequestHandler):
@@ -30,7 +34,7 @@ def test_handshake_may_outlast_the_connect_timeout(monkeypatch):
             self.send_response(204)
             self.end_headers()
 
-    with BusyServer(("127.0.0.1", 0), Handler) as server:
+    with BusyServer(("127.0.0.1", 0), Handler) as server, socket.create_connection(server.server_address):
         threading.Thread(target=server.handle_request, daemon=True).start()
         urls, certificate = (f"https://127.0.0.1:{server.server_port}",), authority.cert_pem.bytes().decode()
         credentials = Credentials(

@@ -41,7 +41,6 @@ ReplyT = TypeVar("ReplyT")
 
 DEFAULT_RETRY_SECONDS = 60.0
 DEFAULT_TIMEOUT_SECONDS = 15.0
-CONNECT_TIMEOUT_SECONDS = 1.5
 MAX_BACKOFF_SECONDS = 0.5
 PROBE_INTERVAL_SECONDS = 0.3
 MAX_PROBE_INTERVAL_SECONDS = 0.9
@@ -312,12 +311,6 @@ class CoordinatorConnection:
         headers = {"content-type": "application/json" if is_message else "application/octet-stream"}
         headers.update(PROTOCOL_HEADERS | dict(extra_headers or {}), authorization=f"Bearer {self.credentials.token}")
         is_poll = isinstance(body, TablePoll)
-        timeout = httpx.Timeout(timeout_seconds, connect=timeout_seconds if is_poll else CONNECT_TIMEOUT_SECONDS)
-
-        def extend_handshake_timeout(event_name: str, arguments: dict[str, object]) -> None:
-            # A busy server still computes an abandoned handshake, so quick retries would keep it overloaded.
-            if event_name.endswith(".start_tls.started"):
-                arguments["timeout"] = timeout_seconds
 
         def send_attempt(url: str, on_data: Callable[[], None]) -> _Outcome:
             try:
@@ -329,8 +322,9 @@ class CoordinatorConnection:
                         content=content,
                         headers=headers | {TIME_HEADER_NAME: str(get_time_ms())},
                         params=parameters,
-                        timeout=timeout,
-                        extensions={"trace": extend_handshake_timeout},
+                        # Connecting gets the whole timeout: a shorter one never succeeds on a congested link, and a
+                        # busy server still computes an abandoned handshake. Probes find another coordinator sooner.
+                        timeout=timeout_seconds,
                     ) as response,
                 ):
                     assert isinstance(response.stream, httpx.SyncByteStream)
