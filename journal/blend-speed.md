@@ -29,3 +29,22 @@ predict faster, but take 9 s to compile in a client without their cache.
 
 **What stands in the way.** With 14 models, the time is four times the limit. Of 0.34 s under the profiler, the products take 0.08. The rest is single NumPy passes over the rows: conversions and gathers 0.07, weighting
 for the linear term 0.06, bills 0.05, and margins 0.03. With 512 models, Python loops over the pool dominate: prices for each chunk, and the search for a step in each model's bills. A table with atoms was not timed.
+
+## A table with atoms
+
+That table was the common case. For a table from 400 firms' legal texts (562 regions, 477 atoms, 14 models) and a blend of 32,768 rows, predictions took 0.37 of 0.53 CPU s: matching pursuit in NumPy 0.17,
+the products 0.07, their conversion to float32 0.04, and 18 ONNX Runtime sessions 0.03.
+
+| Change | Gain by itself, CPU s |
+|---|---|
+| `projections.py`: one session for all vectors, chunks of 256 rows, the batch kernel for regions, and a kernel for the pursuit that shares its two steps with the routing kernel | Predictions: 0.37 to 0.085 |
+| Norms in int32, and the linear term in chunks of 1,024 rows | 0.01 to 0.02 in a warm process. In a follower's first blend, the page faults of a 32 MB conversion had taken 0.13 |
+
+In three alternating runs, applying the blend took 0.53, 0.54 and 0.43 s before, and 0.27, 0.28 and 0.27 s after. With reading, hashing and packing, 0.47 to 0.59 s became 0.32 to 0.35 s.
+
+The prepared table has the same bytes. A test compares the projector with the reference bit for bit, also for ties, extreme overlaps and 1,500 dimensions.
+
+**Not chosen.** The routing kernels return neither the output cost nor a model that is not the best, and take 9 s to compile. The two kernels here take about 1 s, once, and the reference runs while a
+node compiles. A third kernel for the norms gained under 0.01 s and was dropped.
+
+**What stands in the way.** The products take 0.03 s and the Gram matrices 0.03, so 0.26 s is four times the limit. No other step has over 0.03 s. Reading, hashing and storing the blend add 0.05 s, and packing 0.02.

@@ -15,7 +15,7 @@ others from f8339654, which lacks the later fixes of reservations, erasures and 
 | The same, 1% new, s | 1.19 to 1.36 | 0.82 to 1.11 |
 
 The gateway's lead is noise: an earlier series gave 1,895 to 2,326 against 1,641 to 2,156. So no change shows in the gateway or the node, at a resolution of about 20%. Neither benchmark has a budget or a shared store.
-With a store, [pacing the audit log](audit-backpressure.md) costs batches 30%.
+With a store, [pacing the audit log](audit-backpressure.md) costs batches 30%. [Larger transactions](audit-backpressure.md#several-chunks-in-one-transaction) have since doubled that rate.
 
 **Regret.** [The rule against templates](bug-template-rule-raises-regret.md) costs 6% to 12% in three of the ten families. [The bill model](bill-model.md) left the families, legal text and RouterBench unchanged.
 
