@@ -47,7 +47,7 @@ kept their rates within the noise of 20%, and batches of 8 rows gained 9%.
 
 | Limit on the backlog | Why not, or why |
 |---|---|
-| Fewer bytes | A byte of short texts takes about a hundred times as long as a byte of vectors |
+| Fewer bytes | A byte of short texts takes about fifty times as long as a byte of vectors |
 | Refuse while the oldest batch is over 4 s old | Retries fill all 32 MiB whenever it is younger |
 | The backlog at a batch's arrival, over its duration | Drafted. A batch that overtakes the others lifts the limit |
 | **4 s at the rate of answers since the oldest batch arrived** | It needs no memory of earlier loads. It applies from 16 batches and 1 s on, so a burst is served in full |
@@ -62,4 +62,4 @@ The 4 s lie above the 3.3 s at which an `AsyncRouterClient` aims, so that it is 
 | After an overload through a client, text batches stay slow | 4 to 6 s in the first 3 s | Up to 10 s of earlier calls are still waiting. With raw HTTP the node answers in 0.07 s at once |
 | An `AsyncRouterClient` leaves abandoned batches running | 17% of the node's text decisions reached nobody, against 2% with `RouterClient` | It keeps a connection for a late reply |
 | Pipelined texts are refused late | 1 s, against 0.06 s for vectors | Shedding starts after two iterations of over 2,048 queries, a count that was chosen for vectors |
-| Refusing a vector batch costs about a quarter of serving it | 0.14 ms, of which copying the body is a fifth | The body is read first, because only the input after it shows pipelining |
+| Refusing a vector batch costs about a quarter of serving it | An estimated 0.14 ms, of which copying the body is a fifth | The body is read first, because only the input after it shows pipelining |
