@@ -34,4 +34,4 @@ A group that waits for a row lock delays everybody in it. So the upload path loc
 
 ## What is left
 
-On an idle machine the final design reached 353 to 441 uploads/s against a disk limit of 1,646 to 1,902. WAL mode writes every byte twice, so the limit is about half the disk's rate. The rest is one Python process doing HTTP, hashing and validation. That was left alone: a round lasts hours, and takes its uploads in seconds.
+On an idle machine the final design reached 353 to 441 uploads/s against a disk limit of 1,646 to 1,902. WAL mode writes every byte twice, so the limit is about half the disk's rate. The rest is one Python process doing HTTP, hashing and validation. That was left alone: a round lasts hours, and takes its uploads in seconds. [round-latency.md](round-latency.md) continues from here.
