@@ -49,6 +49,12 @@ each round. A second one after the table would have had the rows of a few more s
 With 2 of 10 firms dead, a round sealed 0.06 s after its deadline. Their earlier uploads are read after the seal, at about 1 ms each. A coordinator that was down for 3.2 s postponed a deadline
 by 4.1 s, before and after: the outage, and the part of a second that it had not recorded. A build that loses its coordinator starts again after the lease of 3 s.
 
+## The embedder's download
+
+On a cluster whose coordinator could send only 50 MB/s, 400 nodes fetched the embedder's 30 MB at once. The downloads timed out and started again, 18 GB were sent for 12, and all uploads waited. A rate like that of the tables
+would need the link's true capacity. Now each worker sends 8 files at a time, and starts the next when one has ended. A request waits 10 s for a slot and then gets 429, which every member retries. A slot expires after 60 s, so
+slow or stalled members delay the others by that much at a time. This was tested on loopback, and not timed on a congested link.
+
 ## Wrong guesses, and what was not built
 
 - The client of 1.8 million rows that computed for 4.8 s in the unchanged round. Such a round costs 0.2 CPU s at that size, in the same release. The benchmark adds the new rows after a firm's first blend, which for that firm

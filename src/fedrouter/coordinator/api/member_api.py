@@ -7,6 +7,7 @@ from functools import partial
 
 from fastapi import Request, Response
 
+from fedrouter.coordinator.api.download_slots import DownloadSlots
 from fedrouter.coordinator.api.endpoints import Endpoint
 from fedrouter.coordinator.api.requests import (
     BoundedStreamingResponse,
@@ -78,7 +79,7 @@ class MemberApi:
         self._repetitions = RequestBatcher(follower, uploads.repeat_uploads, lambda _: _ASSUMED_UPLOAD_SIZE)
         self._uploads = RequestBatcher(follower, uploads.commit_uploads, lambda upload: len(upload.content))
         self._body_timeout_seconds = body_timeout_seconds
-        self._upload_slots = upload_slots
+        self._upload_slots, self._download_slots = upload_slots, DownloadSlots()
         self.endpoints = [
             Endpoint("GET", _STATUS_PATH, _ALL_ROLES, self.get_status, None, FederationStatus),
             Endpoint(
@@ -221,4 +222,5 @@ class MemberApi:
         """Download a file of the federation's embedder by its SHA-256."""
         if not re.fullmatch(r"[0-9a-f]{64}", digest := request.path_params["digest"]):
             raise InvalidInputError("digest in the URL must be 64 lowercase hexadecimal digits")
-        return create_binary_response(await self._distributor.download_file(digest))
+        content = await self._distributor.download_file(digest)
+        return create_binary_response(content, await self._download_slots.acquire_slot())

@@ -4,7 +4,7 @@ import asyncio
 import base64
 import binascii
 import re
-from collections.abc import AsyncIterator, Collection
+from collections.abc import AsyncIterator, Callable, Collection
 from importlib.metadata import version
 from typing import TypeVar, get_args
 
@@ -172,12 +172,16 @@ class BoundedStreamingResponse(StreamingResponse):
         await self.stream_response(send)
 
 
-def create_binary_response(content: bytes) -> Response:
-    """Send in chunks, so that thousands of slow connections do not each buffer a copy of `content`."""
+def create_binary_response(content: bytes, on_end: Callable[[], None] = lambda: None) -> Response:
+    """Send in chunks, so that thousands of slow connections do not each buffer a copy of `content`.
+
+    `on_end` is called once the socket has taken the last chunk, or the connection is lost.
+    """
 
     async def iterate_chunks() -> AsyncIterator[bytes]:
         for offset in range(0, len(content), _CHUNK_SIZE):
             yield content[offset : offset + _CHUNK_SIZE]
+        on_end()
 
     headers = {"content-length": str(len(content))}
     return BoundedStreamingResponse(iterate_chunks(), headers=headers, media_type=BINARY_MEDIA_TYPE)
