@@ -141,10 +141,14 @@ def test_equal_batches_end_in_order_and_a_small_one_overtakes_them(router):
         send_request = create_sender(router)
         clients = [send_request(b"/v1/route/batch", queries=texts) for texts in (*[TEXTS] * 8, TEXTS[:2])]
         first_batch = await read_reply(clients[0])
+        assert sum(len(call.args[1]) for call in embed_and_record.call_args_list) < 2 * len(TEXTS)
         is_answered = [bool(client.output) for client in clients]
         return is_answered, [first_batch, *await asyncio.gather(*map(read_reply, clients[1:]))]
 
-    with mock.patch.object(router._get_engine(), "flush_batch_async", mock.AsyncMock()):
+    with (
+        mock.patch.object(router._get_engine(), "flush_batch_async", mock.AsyncMock()),
+        mock.patch.object(batches, "embed_and_record", wraps=batches.embed_and_record) as embed_and_record,
+    ):
         is_answered, replies = asyncio.run(send_requests())
     sequences = [int(reply["first_decision_id"].rpartition("-")[2]) for reply in replies]
     assert sequences == [*range(2, 8 * len(TEXTS), len(TEXTS)), 0]

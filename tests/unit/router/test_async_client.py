@@ -17,7 +17,7 @@ from fedrouter.http.server.messages import encode_error_reply, encode_json_reply
 from fedrouter.policy.decision import Decision
 from fedrouter.router.client import AsyncRouterClient, RouterClient, async_connections
 from fedrouter.router.client.async_connections import GROWTH_INTERVAL_SECONDS
-from fedrouter.router.client.wire import Request
+from fedrouter.router.client.failover import Call
 
 INVALID_COST_WEIGHT = 13
 NO_HEDGE_SECONDS = 60
@@ -349,7 +349,7 @@ def test_call_that_times_out_in_the_queue_leaves_no_cycle_that_keeps_its_body():
         gc.disable()
         try:
             await asyncio.gather(*(fail_call(client) for _ in range(100)))
-            return sum(isinstance(entry, Request) for entry in gc.get_objects())
+            return sum(isinstance(entry, Call) for entry in gc.get_objects())
         finally:
             gc.enable()
 
@@ -358,7 +358,7 @@ def test_call_that_times_out_in_the_queue_leaves_no_cycle_that_keeps_its_body():
             await client.route_text_batch(["x" * 100_000] * 5)
 
     gc.collect()
-    earlier_count = sum(isinstance(entry, Request) for entry in gc.get_objects())
+    earlier_count = sum(isinstance(entry, Call) for entry in gc.get_objects())
     assert run_client(use_client, lambda *_: None, timeout_seconds=0.2)[0] - earlier_count < 20
 
 
