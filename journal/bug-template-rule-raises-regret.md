@@ -36,7 +36,7 @@ Regret x 1,000. The constants were chosen on seeds 0 to 2, 5 and 6, with the tes
 | `nonlinear` | 34.4 | 35.6 | 34.3 |
 | `discrete` | 26.9 | 28.3 | 27.8 |
 
-The mean cost of the rule over the ten families fell from 5.8% to 3.3%. RouterBench stays at 0.7321 (seeds 401 to 403), and legal text with 40 firms has no removal (seeds 301 and 302).
+The mean cost of the rule over the ten families fell from 5.8% to 3.3%. RouterBench stays at 0.7321 (seeds 401 to 403), and legal text with 40 firms has no removal (seeds 301 and 302). With 150 firms it stays at 23.7 (seed 301).
 In the privacy benchmark, templates of one or two firms are decoded no better than decoys, as before (seeds 301 and 302).
 
 | Option | Verdict |
