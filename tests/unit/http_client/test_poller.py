@@ -14,6 +14,7 @@ import uvloop
 from yarl import URL
 
 from fedrouter.http.client import HttpClient, SocketPoller, TransferError
+from tests.support.connect_proxy import run_connect_proxy
 
 CHUNKED_HEAD, UNFRAMED_HEAD = b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n", b"HTTP/1.1 200 OK\r\n\r\n"
 CONTENT = Random(0).randbytes(3 << 20)
@@ -25,7 +26,7 @@ def authority():
 
 
 @contextlib.asynccontextmanager
-async def open_client(authority, scheme):
+async def open_client(authority, scheme, has_proxy=False):
     """Yield a function that starts a request and returns its reply and the server's writer, and a relay."""
     server_context, client_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     authority.issue_cert("127.0.0.1").configure_cert(server_context)
@@ -52,10 +53,12 @@ async def open_client(authority, scheme):
         asyncio.timeout(60),
         await asyncio.start_server(handle_connection, "127.0.0.1", ssl=tls_context) as server,
     ):
-        url = URL.build(scheme=scheme, host="127.0.0.1", port=server.sockets[0].getsockname()[1])
-        client = HttpClient(url, client_context)
-        yield start_request, relay
-        await client.close()
+        port = server.sockets[0].getsockname()[1]
+        with run_connect_proxy("127.0.0.1", port) if has_proxy else contextlib.nullcontext() as proxy:
+            url = URL.build(scheme=scheme, host="127.0.0.1", port=port)
+            client = HttpClient(url, client_context, proxy and URL(proxy.url))
+            yield start_request, relay
+            await client.close()
     assert len(poller) == 0
 
 
@@ -66,10 +69,10 @@ async def read_rest(reply, relay):
     return b"".join(parts)
 
 
-@pytest.mark.parametrize("scheme", ["http", "https"])
-def test_slow_reader_gets_the_whole_reply_and_the_connection_is_reused(authority, scheme):
+@pytest.mark.parametrize(("scheme", "has_proxy"), [("http", False), ("https", False), ("https", True)])
+def test_slow_reader_gets_the_whole_reply_and_the_connection_is_reused(authority, scheme, has_proxy):
     async def check():
-        async with open_client(authority, scheme) as (start_request, relay):
+        async with open_client(authority, scheme, has_proxy) as (start_request, relay):
             reply, writer = await start_request(CHUNKED_HEAD)
             writer.write(b"%x\r\n%b\r\n0\r\n\r\n" % (len(CONTENT), CONTENT))
             while len(relay.poller):  # The reply's buffer fills, which pauses the reading.
