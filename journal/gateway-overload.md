@@ -61,3 +61,13 @@ if it would wait for half a second, or after a recent refusal for 50 ms, or beyo
 | A prompt of 300 KB | 209 to 241 | 89% to 94% | 0.32 s, 0.91 s | 11 ms, 121 ms | 326 MiB |
 
 300 open streams with bodies of 2 MB add 2 MiB. [Starts in batches](gateway-profile.md#overload-in-batches) have since raised the first row's share to between 77% and 93%.
+
+## For minutes
+
+`benchmarks.gateway.lasting_overload`, one run each on one worker. In each, the answers, the provider's calls and the usage records were equal in number.
+
+| Offered | Served a second | Added p99 | Memory | Refusals after the first second at a sixth of the rate |
+|---|---|---|---|---|
+| 480 chats a second for 100 s | 261 | 1.0 s | 569 to 603 MiB, after compiling its kernels | 0 of 720 |
+| 780 for 120 s | 235 | 1.2 s | 385 to 419 MiB, still rising slowly | 0 of 1,170 |
+| 5,000 short requests for 120 s, answered after 2 s | 1,293 | 1.0 s | 455 to 492 MiB, level for the last minute | [313 of 7,497](bug-overload-outlasts-its-cause.md) |

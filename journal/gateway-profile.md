@@ -121,7 +121,7 @@ An event cost 400 bytecodes in the socket's callback, and more through its task.
 | Sleeping for the rest of each 4 ms | 11.8, 10.3 | 30, 19 |
 | Of each 10 ms | 10.1, 9.6 | 40, 48 |
 
-The period is 5 ms. It saves CPU time but adds no capacity, because a saturated loop gathers its events anyway. Writing an iteration's events in one run saved 5% more. **The aim of 1.5 times nginx is missed:** it leaves 2 ms beyond the bare relay, while the flushes and
+[Slices](gateway-stream-scheduling.md) have since replaced this sleep. Its period was 5 ms. It saves CPU time but adds no capacity, because a saturated loop gathers its events anyway. Writing an iteration's events in one run saved 5% more. **The aim of 1.5 times nginx is missed:** it leaves 2 ms beyond the bare relay, while the flushes and
 the store take 1.4, a request's own work about 2, and its 140 events about 2. Decoding and profiling a chat take 0.2 ms in a tight loop and 0.9 ms here, since every step runs cold between bursts of system calls.
 
 At 300 chats a second on two cores, all are answered, at 7.0 to 8.0 ms each, so the cores are saturated. A request needs about 18 iterations of the loop, which then grow long, and the added p99 is 310 to 680 ms

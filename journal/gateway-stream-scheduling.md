@@ -70,3 +70,5 @@ The benchmark itself, with `--seconds 12 --other-source`, on new seeds, at a loa
 their start took 20 to 27 ms at the median and 106 to 121 ms at p99. A longer round would free CPU time, but adds its own length to every stream. nginx's figure also depends on the moment, because its one worker is nearly saturated: it had 13, 51 and 331 ms in other runs.
 
 The costs: a busy worker's tokens can arrive two at a time, up to 70 ms late, and the gateway now needs epoll.
+
+At 60 chats a second on one core, three alternating runs gave an added p99 of 77, 41 and 50 ms against 114, 98 and 104, at about the same CPU time.
