@@ -1,6 +1,5 @@
 """One streaming pass over a log: identifies each row's query, and clusters and groups the new ones."""
 
-import ctypes
 import gc
 from collections.abc import Iterator, Sequence
 from concurrent.futures import Executor, ThreadPoolExecutor
@@ -41,13 +40,13 @@ from fedrouter.formats.erasure_log import ErasedSet
 from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.identifiers import IdentifierKind
 from fedrouter.formats.period_sums import INITIAL_PERIOD
+from fedrouter.numerics import heap
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.hashing import HASH_MULTIPLIER
 from fedrouter.numerics.ordered_tasks import Ticket, map_ordered_tasks
 
 _PART_RECORD_COUNT = 1 << 19
 _SECTIONS = _REGISTERING, _CLUSTERING, _GROUPING = range(3)
-_malloc_trim = getattr(ctypes.CDLL(None), "malloc_trim", None)
 _TRIM_WINDOW_COUNT, _BUFFERED_TRIM_WINDOW_COUNT, _MIN_TRIM_ROW_COUNT = 16, 2, 1 << 16
 _FULL_COLLECTION_THRESHOLD = 1000
 _MAX_READ_COUNT = 3
@@ -140,8 +139,8 @@ def _ingest_changed_segments(
 
 def trim_heap(row_count: int) -> None:
     """Return the freed arrays of windows and fits, which glibc keeps. A small pass would only fault them in again."""
-    if _malloc_trim and row_count >= _MIN_TRIM_ROW_COUNT:
-        _malloc_trim(0)
+    if row_count >= _MIN_TRIM_ROW_COUNT:
+        heap.trim_heap()
 
 
 @contextmanager
