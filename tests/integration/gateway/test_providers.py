@@ -302,3 +302,17 @@ def test_provider_that_refuses_unknown_fields_answers_a_workers_first_restricted
         for _ in range(2):
             assert not create_completion(gateway, routing={"allowed_models": [model]}).fedrouter["failed_models"]
     assert [b"disable_fallbacks" in body for _, body in upstream.requests] == [True, False, False]
+
+
+def test_refusal_of_the_proxy_field_that_lists_stream_options_keeps_the_usage_of_streams(
+    start_gateway, services, upstream
+):
+    async def handle_request(request, fields):
+        refuse_request = reply_with_error(400, "unknown field, expected one of model, messages, stream, stream_options")
+        return await (refuse_request if "disable_fallbacks" in fields else reply_with_answer())(request, fields)
+
+    upstream.handlers[model := services.models[0]] = handle_request
+    with start_gateway({model: {"base_url": upstream.url}}) as gateway:
+        for _ in range(2):
+            assert list(create_completion(gateway, stream=True, routing={"allowed_models": [model]}))
+    assert [json.loads(body).get("stream_options") for _, body in upstream.requests] == [{"include_usage": True}] * 3

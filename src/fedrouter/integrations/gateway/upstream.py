@@ -213,10 +213,11 @@ class UpstreamCall:
             if self._reply.status == 200:
                 break
             error = await self._read_error()
-            if self._hides_usage and refuses_stream_options(error.status, error.body):
-                self._hides_usage, is_reduced = False, True
-            elif self._assumes_proxy and self._upstream.refuses_proxy_field(error.status, error.body):
+            # The proxy's field goes first, because its refusal can list `stream_options` among the known fields.
+            if self._assumes_proxy and self._upstream.refuses_proxy_field(error.status, error.body):
                 self._assumes_proxy = False
+            elif self._hides_usage and refuses_stream_options(error.status, error.body):
+                self._hides_usage, is_reduced = False, True
             else:
                 if self._hides_usage and error.kind is ErrorKind.CAPABILITY:
                     error.args = (f'{error}; if every stream fails, set unsupported = ["stream_options"]',)
