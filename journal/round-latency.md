@@ -52,8 +52,8 @@ by 4.1 s, before and after: the outage, and the part of a second that it had not
 ## The embedder's download
 
 On a cluster whose coordinator could send only 50 MB/s, 400 nodes fetched the embedder's 30 MB at once. The downloads timed out and started again, 18 GB were sent for 12, and all uploads waited. A rate like that of the tables
-would need the link's true capacity. Now each worker sends 8 files at a time, and starts the next when one has ended. A request waits 10 s for a slot and then gets 429, which every member retries. A slot expires after 60 s, so
-slow or stalled members delay the others by that much at a time. This was tested on loopback, and not timed on a congested link.
+would need the link's true capacity. Now each worker sends 8 files at a time, and starts the next when one has ended. A request waits 10 s for a slot and then gets 429, which every member retries. A slot expires after 60 s, or after
+[5 s without progress](bug-stalled-downloads-delay-others.md), so slow or stalled members delay the others by that much at a time. This was tested on loopback, and not timed on a congested link.
 
 ## Wrong guesses, and what was not built
 

@@ -172,16 +172,16 @@ class BoundedStreamingResponse(StreamingResponse):
         await self.stream_response(send)
 
 
-def create_binary_response(content: bytes, on_end: Callable[[], None] = lambda: None) -> Response:
+def create_binary_response(content: bytes, report_progress: Callable[[int], None] = lambda _: None) -> Response:
     """Send in chunks, so that thousands of slow connections do not each buffer a copy of `content`.
 
-    `on_end` is called once the socket has taken the last chunk, or the connection is lost.
+    `report_progress` gets the number of bytes left each time the socket has taken a chunk, or has lost it.
     """
 
     async def iterate_chunks() -> AsyncIterator[bytes]:
         for offset in range(0, len(content), _CHUNK_SIZE):
             yield content[offset : offset + _CHUNK_SIZE]
-        on_end()
+            report_progress(max(len(content) - offset - _CHUNK_SIZE, 0))
 
     headers = {"content-length": str(len(content))}
     return BoundedStreamingResponse(iterate_chunks(), headers=headers, media_type=BINARY_MEDIA_TYPE)
