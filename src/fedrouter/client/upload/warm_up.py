@@ -11,11 +11,12 @@ from fedrouter.client.ledger.state import Ledger
 from fedrouter.client.logs.config import load_log_config
 from fedrouter.client.logs.source import open_log
 from fedrouter.client.summarize.summarizer import summarize_with_ledger
+from fedrouter.embedders import load_embedder
 from fedrouter.embedders.lexicon import BOILERPLATE_WORDS
 from fedrouter.formats.messages import FederationStatus
 from fedrouter.http.transport import CoordinatorConnection
 
-_ROW_COUNT, _WORDS_PER_TEXT = 300, 8
+_ROW_COUNT, _WORD_COUNT, _WORDS_PER_TEXT = 300, 100, 8
 
 
 def warm_up_client(log_config: Path | None, connection: CoordinatorConnection, status: FederationStatus) -> None:
@@ -26,7 +27,9 @@ def warm_up_client(log_config: Path | None, connection: CoordinatorConnection, s
     config = load_log_config(log_config) if log_config else None
     if status.embedder is None or (config and (config.embedder or config.embeddings)):
         return
-    rng, words = random.Random(0), sorted(BOILERPLATE_WORDS)
+    # Words outside the allowlist would cause a warning that seems to describe the firm's log.
+    rng, word_filter = random.Random(0), load_embedder(status.embedder, fetch_file=connection.fetch_file).word_filter
+    words = rng.choices(sorted(word_filter.allowed_words if word_filter else BOILERPLATE_WORDS), k=_WORD_COUNT)
     rows = [
         {
             "query": " ".join(rng.sample(words, _WORDS_PER_TEXT)),
