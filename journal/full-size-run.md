@@ -115,7 +115,7 @@ of 83 against 97 GFLOP/s. No handshake timed out, and 8 TCP connections did.
 With unchanged logs a round takes 31 s instead of 127, against a limit of 5.5 s. With 1% new rows, 90% of the firms upload in 5.3 s instead of 16.5. **The first round is slower,
 358 s against 257,** and so is the slowest 0.1% of the decisions.
 
-## What stands in the way
+## What stood in the way of the second run
 
 | Gap | Measurement | What would close it |
 |---|---|---|
@@ -175,3 +175,125 @@ The questions, which one machine cannot answer:
 2. What do the others wait for when one of two coordinators and 80 firms freeze during the uploads, with their connections open, and which decisions are the slowest then?
 
 The cluster is that of the second run, plus one machine for the second coordinator. The first question uses one coordinator with SQLite, as before. The second repeats the job on the same logs, with two coordinators on one PostgreSQL.
+
+### What changed
+
+| Change | Its own gain, on one machine |
+|---|---|
+| [Each text is split once per pass, in kernels](text-pipeline.md) | 16 to 19 µs a row became 6.3 to 7.3 |
+| [Hash tables in the ledger](ledger-speed.md) | 6.9 µs a row became 5.2 |
+| [Nested parallel tasks in the builder](build-speed.md) | 13 to 16 s became 4.8 to 6.1 |
+| [Batched requests, a warm build process, and the blend during the build](round-latency.md) | Opening to seal from 4.6 to 2.8 s; a blend 0.17 s after the publication instead of 0.96 |
+| [Tables as patches](table-patches.md) | 604 KB for each node became 10 KB, or 360 KB with new rows |
+| [The embedder before the first table, and a faster blend](decision-tail.md) | p99.9 from 270 and 319 ms to 19 and 29 |
+
+The method changed too, so not all of the gain is the product's:
+
+- **Before the opening,** nodes now download the embedder and idle clients warm up (1.2 CPU s). The round opens 15 s after the last node has polled. The second run spent 25 s on that download after the publication.
+- The samplers are other processes, at 0.1 s for a client and 0.5 s for a node, and the load generator's objects are frozen. Before, both delayed the load. On one machine, a collection stalled it for 150 ms.
+- A round ends with the first decision that has its table and its blend, which is later than the blend's file. The pause is 25 s, so a larger share of the decisions falls into rounds.
+- A later table's limit is 0, because it is a patch. The last two rows of the decisions are new.
+
+These machines had 46 to 104 GFLOP/s, with a median of 84, and their hosts took a median of 10% and up to 38% of their busy time.
+
+| Phase | Limit, s | Half | 90% | Last | Computing | Waiting for the core | Disk | Network | Asleep | Finished | The last machine, and its seconds in those states |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| first: upload | 8.1 | 5.5 | 25.2 | 53.5 | 33% | 2% | 0% | 1% | 0% | 64% | 1,773,368 rows, speed 0.62: 46.9/5.7/0.5/0.3/0.0 |
+| first: build |  |  |  | 5.0 | 17.0 CPU s |  |  |  |  |  |  |
+| first: table served | 3.5 | 1.8 | 2.5 | 3.2 | 11% | 22% | 0% | 40% | 0% | 27% | 76,428 rows, speed 1.00: 0.8/0.7/0.0/1.7/0.0 |
+| first: blend written | 0.0 | 1.7 | 2.3 | 2.9 | 11% | 3% | 1% | 15% | 43% | 27% | 41,602 rows, speed 1.24: 0.4/0.5/0.0/0.3/1.8 |
+| first: blend served | 0.0 | 2.5 | 3.2 | 4.2 | 21% | 16% | 1% | 39% | 0% | 22% | 1,587,231 rows, speed 0.76: 1.8/1.2/0.5/0.6/0.0 |
+| **first: in all** |  |  |  | **62.7** |  |  |  |  |  |  |  |
+| 1% new: upload | 0.1 | 1.5 | 2.5 | 6.0 | 25% | 10% | 1% | 27% | 0% | 38% | 1,269,500 rows, speed 0.88: 2.4/3.5/0.0/0.0/0.1 |
+| 1% new: build |  |  |  | 5.8 | 20.7 CPU s |  |  |  |  |  |  |
+| 1% new: table served | 0.0 | 1.3 | 1.8 | 2.7 | 29% | 14% | 2% | 29% | 0% | 25% | 1,587,231 rows, speed 0.76: 1.5/1.2/0.1/0.0/0.0 |
+| 1% new: blend written | 0.0 | 0.8 | 1.1 | 1.3 | 2% | 3% | 0% | 16% | 47% | 32% | 1,656,931 rows, speed 0.86: 0.0/0.3/0.0/0.1/0.9 |
+| 1% new: blend served | 0.0 | 1.4 | 1.8 | 2.8 | 29% | 13% | 2% | 31% | 0% | 24% | 1,587,231 rows, speed 0.76: 1.5/1.2/0.1/0.0/0.0 |
+| **1% new: in all** |  |  |  | **14.6** |  |  |  |  |  |  |  |
+| unchanged: upload | 0.0 | 1.2 | 1.8 | 2.1 | 7% | 4% | 0% | 57% | 0% | 32% | 1,773,368 rows, speed 0.62: 0.2/1.2/0.0/0.6/0.0 |
+| unchanged: build |  |  |  | 5.5 | 19.6 CPU s |  |  |  |  |  |  |
+| unchanged: table served | 0.0 | 0.9 | 1.2 | 4.8 | 34% | 17% | 1% | 24% | 0% | 25% | 1,735,172 rows, speed 0.54: 2.9/1.9/0.0/0.0/0.0 |
+| unchanged: blend written | 0.0 | 0.4 | 0.6 | 0.9 | 3% | 5% | 1% | 38% | 35% | 19% | 1,773,368 rows, speed 0.62: 0.0/0.3/0.0/0.4/0.1 |
+| unchanged: blend served | 0.0 | 0.9 | 1.3 | 4.8 | 33% | 15% | 1% | 26% | 0% | 26% | 1,735,172 rows, speed 0.54: 2.9/2.0/0.0/0.0/0.0 |
+| **unchanged: in all** |  |  |  | **12.4** |  |  |  |  |  |  |  |
+
+| Decisions | Count | p50, ms | p99 | p99.9 | Longest |
+| --- | --- | --- | --- | --- | --- |
+| All | 2,365,876 | 3.5 | 32.0 | 69.8 | 234.8 |
+| During rounds | 1,034,042 | 3.5 | 32.0 | 69.8 | 234.8 |
+| Client idle | 2,237,286 | 3.5 | 32.0 | 69.8 | 234.8 |
+| Client busy | 128,590 | 3.5 | 33.4 | 66.8 | 133.6 |
+| The generator's own delay | 2,365,876 | 0.9 | 5.2 | 16.0 | 107.6 |
+| A bare flush (the limit) | 132,245 | 0.7 | 11.4 | 25.2 | 135.0 |
+
+Failed requests: 0. Failed audit replays: 0. Regret x 1,000 is 32.2, against 70.5 for the own routers. 1 firms are behind, 0 significantly. Peak memory: client 1430 MiB, coordinator 3254 MiB.
+
+| Goal | Second run | Now | Target | Limit |
+|---|---|---|---|---|
+| First round, s | 358 | **62.7**, and 77.2 in the next section | 60: missed | 12 |
+| First upload and blend of the 66 largest logs, CPU µs a row | About 150 on the last machine | **19.0** at the median, 11.7 to 27.9. On one fast machine, 11.6 to 12.7 | 15: met only on fast machines | About 4 |
+| Decisions, p99 and p99.9, ms | 47 and 899 | **32 and 70** | 20: missed. 100: met | 11 and 25 |
+| 1% new rows, s | 147 | **14.6** | 15: met | 0.4 |
+| Unchanged logs, s | 31 | **12.4** | 11: missed | 0.3 |
+| The build, s | 10 to 14 | **5.0 to 5.8** | 4: missed | 0.3 |
+
+Each is one run.
+
+### A coordinator and a fifth of the firms freeze
+
+The second coordinator stopped 1 s into the second round, and 80 firms within its first 2 s, with their connections open. Both later rounds then waited for their deadline of 45 s. The tables have the 320 other firms.
+
+| Phase | Limit, s | Half | 90% | Last | Computing | Waiting for the core | Disk | Network | Asleep | Finished | The last machine, and its seconds in those states |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| first: upload | 8.1 | 5.3 | 24.8 | 67.5 | 33% | 2% | 0% | 1% | 0% | 64% | 1,851,074 rows, speed 0.74: 54.2/12.3/0.7/0.4/0.0 |
+| first: build |  |  |  | 5.0 | 16.7 CPU s |  |  |  |  |  |  |
+| first: table served | 2.8 | 1.5 | 1.8 | 3.0 | 15% | 29% | 0% | 34% | 0% | 22% | 55,835 rows, speed 0.78: 1.0/1.1/0.0/0.9/0.0 |
+| first: blend written | 0.0 | 1.3 | 1.7 | 2.1 | 15% | 3% | 1% | 19% | 39% | 22% | 55,835 rows, speed 0.78: 0.6/0.3/0.0/0.1/1.1 |
+| first: blend served | 0.0 | 2.1 | 2.6 | 4.7 | 25% | 20% | 1% | 35% | 0% | 19% | 1,851,074 rows, speed 0.74: 1.9/2.7/0.0/0.1/0.0 |
+| **first: in all** |  |  |  | **77.2** |  |  |  |  |  |  |  |
+| 1% new: upload | 0.1 | 1.7 | 4.3 | 10.7 | 15% | 6% | 1% | 24% | 0% | 55% | 1,851,074 rows, speed 0.74: 3.3/6.6/0.5/0.3/0.0 |
+| 1% new: build |  |  |  | 5.7 | 21.0 CPU s |  |  |  |  |  |  |
+| 1% new: table served | 0.0 | 1.2 | 1.7 | 3.2 | 28% | 14% | 1% | 30% | 0% | 26% | 1,033,804 rows, speed 0.96: 2.1/1.0/0.0/0.1/0.0 |
+| 1% new: blend written | 0.0 | 0.7 | 1.0 | 1.6 | 2% | 3% | 0% | 20% | 47% | 27% | 1,269,500 rows, speed 0.88: 0.1/0.6/0.0/0.2/0.8 |
+| 1% new: blend served | 0.0 | 1.3 | 1.7 | 3.2 | 29% | 13% | 1% | 33% | 0% | 24% | 1,033,804 rows, speed 0.96: 2.1/1.0/0.0/0.1/0.0 |
+| **1% new: in all** |  |  |  | **54.2** |  |  |  |  |  |  |  |
+| unchanged: upload | 0.0 | 1.0 | 1.7 | 1.8 | 8% | 4% | 0% | 54% | 0% | 33% | 1,656,931 rows, speed 0.87: 0.3/0.5/0.0/1.0/0.0 |
+| unchanged: build |  |  |  | 5.9 | 22.6 CPU s |  |  |  |  |  |  |
+| unchanged: table served | 0.0 | 0.8 | 1.1 | 2.9 | 34% | 17% | 0% | 26% | 0% | 23% | 1,851,074 rows, speed 0.74: 1.6/1.3/0.0/0.0/0.0 |
+| unchanged: blend written | 0.0 | 0.4 | 0.5 | 1.2 | 3% | 5% | 0% | 45% | 32% | 14% | 810,583 rows, speed 1.10: 0.0/0.0/0.0/1.2/0.0 |
+| unchanged: blend served | 0.0 | 0.9 | 1.2 | 3.0 | 34% | 15% | 0% | 29% | 0% | 22% | 1,851,074 rows, speed 0.74: 1.6/1.4/0.0/0.0/0.0 |
+| **unchanged: in all** |  |  |  | **54.2** |  |  |  |  |  |  |  |
+
+| Decisions | Count | p50, ms | p99 | p99.9 | Longest |
+| --- | --- | --- | --- | --- | --- |
+| All | 3,968,885 | 3.2 | 32.0 | 86.7 | 558.5 |
+| During rounds | 2,855,331 | 3.1 | 30.6 | 90.5 | 512.0 |
+| Client idle | 3,854,146 | 3.2 | 32.0 | 90.5 | 558.5 |
+| Client busy | 114,739 | 3.5 | 39.8 | 66.8 | 103.1 |
+| The generator's own delay | 3,968,885 | 0.9 | 4.8 | 18.2 | 224.8 |
+| A bare flush (the limit) | 167,285 | 0.6 | 9.9 | 25.8 | 175.7 |
+
+Failed requests: 0. Failed audit replays: 0. Regret x 1,000 is 32.2, against 70.3 for the own routers. 1 firms are behind, 0 significantly. Peak memory: client 1422 MiB, coordinator 2998 MiB.
+
+All 320 uploaded in both later rounds, without a postponed upload. The loss moved the 90% mark of the uploads from 2.5 to 4.3 s; the other coordinator met one lock timeout in PostgreSQL. It did not show in the
+decisions: the slowest took 559 ms, outside the rounds, and 512 ms within them. Two slow machines set the tail. Without them, p99 is 21 ms and p99.9 is 52.
+
+### A starved coordinator
+
+The first attempt had a coordinator whose host took about 70% of its busy time, and which sent 50 MB/s. Rounds took 196, 103 and 37 s, and builds 17 to 23 s. That machine was replaced, but it showed two bugs:
+[a connect timeout that never sufficed](bug-connect-timeout-starves-clients.md), and 400 unlimited downloads of the embedder, which sent 18 GB for 12 and took five minutes. Each worker now sends 8 files at a time.
+The runs above have the first fix and not the second, which was tested only on loopback.
+
+The second attempt reused the federation's key with an empty store. The nodes' floors and the admin's change log then raised the restore alarm, as they should. The cluster cost 290 core-hours in all.
+
+### What stands in the way now
+
+| Gap | Measurement | What would close it |
+|---|---|---|
+| The first round waits for the largest log on the slowest machine | 90% had uploaded after 25 s, and the last after 53 s. It computed for 47 s, at 0.62 of the median speed, against a limit of 8 | A second core for the largest firms. A firm's work cannot move, since its log cannot. [The passes](text-pipeline.md) are at three times their limit, with no large part left |
+| The build is 40% of a later round | 17 to 21 CPU s on 3.5 of 8 cores | [The regressions' short NumPy calls](build-speed.md) hold the interpreter's lock. An unchanged round still builds everything |
+| One slow node ends a round | 90% served the unchanged table after 1.3 s. The last took 4.8 s, at speed 0.54 and beside 300 decisions a second | Less work in applying a blend. By the 90% mark, the round takes 8.9 s |
+| The decisions' p99 is the disk's | A machine's p99 correlates at 0.86 with that of a bare flush on it, and at 0.02 with its load. The 159 machines whose flush has a p99 under 5 ms had 8.7 and 17 ms; the 49 above 15 ms had 56 and 99 | A faster disk. A reply waits for the flush in progress and then for its own, and we keep that durability |
+| Uploads of unchanged logs wait for the coordinator | 57% of 1.8 s | [10 ms of CPU for each firm](round-latency.md), without a hot spot |
+
+The gateway's gap is in [its own entry](gateway-stream-scheduling.md), as are [20 million rows](first-log-in-steps.md) and [lasting overload](lasting-overload.md).
