@@ -9,12 +9,15 @@ from unittest import mock
 
 import pytest
 
+from fedrouter.errors import NotFoundError
 from fedrouter.firm_store import audit, files
 from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.router.audit.replay import replay_log
 from fedrouter.router.audit.segments import list_segments
 from fedrouter.router.engine import DecisionEngine
 from fedrouter.router.feedback.decision_ids import get_blend_prefix
+from fedrouter.router.feedback.recorder import FeedbackLog
+from fedrouter.router.messages import Feedback
 from fedrouter.router.options import RouteOptions
 from fedrouter.router.queries import Query
 from fedrouter.router.settings import FEEDBACK_WINDOW_SECONDS, NodeSettings
@@ -243,6 +246,22 @@ def test_default_settings_keep_two_hours_of_a_busy_node_if_as_much_space_stays_f
         os.utime(segment.get_path(node.directory), (node.time, node.time))
     DirectoryRetention(node.settings, node.state, node.tables).delete_old_files()
     assert list_segments(node.directory) == segments[deleted_count:]
+
+
+def test_grade_by_short_id_lists_the_audit_directory_only_for_a_new_segment(open_node):
+    def grade_decisions(decisions):
+        short_ids = [decision.decision_id.partition(".")[0] for decision in decisions]
+        with mock.patch("fedrouter.router.audit.segments.list_segments", wraps=list_segments) as list_function:
+            outcomes = log.record_group([Feedback(decision_id=value, quality=0.5, cost=0.1) for value in short_ids])
+        return [getattr(outcome, "model", type(outcome)) for outcome in outcomes], list_function.call_count
+
+    node = open_node(30)
+    log = FeedbackLog(node.settings, node.loader)
+    for _ in range(3):
+        node.run_round(60)
+        assert grade_decisions(node.decisions) == ([decision.model for decision in node.decisions], 1)
+    list_segments(node.directory)[0].get_path(node.directory).unlink()
+    assert grade_decisions(node.decisions[:2])[0] == [NotFoundError, node.decisions[1].model]
 
 
 @pytest.mark.xfail(strict=True, reason="Each deleted stream leaves its ID, so that a replay lists it as a gap")

@@ -1,5 +1,6 @@
 """Reads records of the audit log, while its writers may be running."""
 
+import bisect
 import contextlib
 import os
 from io import FileIO
@@ -144,25 +145,38 @@ def parse_decision_id(decision_id: str) -> tuple[str, int, str | None]:
     return match[1], int(match[2]), match[3]
 
 
-def find_record(location: Path | SegmentSource, decision_id: str) -> AuditRecord:
-    """Raise NotFoundError if another node made the decision, or its record was dropped or rotated out."""
+def find_record(
+    location: Path | SegmentSource, decision_id: str, segments_by_stream: dict[str, list[Segment]] | None = None
+) -> AuditRecord:
+    """Raise NotFoundError if another node made the decision, or its record was dropped or rotated out.
+
+    `segments_by_stream` caches the listings between calls, because a large log has tens of thousands of segments.
+    """
     stream_id, sequence, _ = parse_decision_id(decision_id)
-    decision_id = f"{stream_id}-{sequence}"
-    source = open_source(location)
-    segments = [segment for segment in source.list_segments(stream_id) if segment.first_sequence <= sequence]
+    if segments_by_stream and (segments := segments_by_stream.get(stream_id)):
+        with contextlib.suppress(InvalidAuditLogError, NotFoundError):  # The record may be in a later segment.
+            return _read_record(location, stream_id, sequence, segments)
+    if (segments := open_source(location).list_segments(stream_id)) and segments_by_stream is not None:
+        segments_by_stream[stream_id] = segments
+    return _read_record(location, stream_id, sequence, segments)
+
+
+def _read_record(location: Path | SegmentSource, stream_id: str, sequence: int, segments: list[Segment]) -> AuditRecord:
+    decision_id, source = f"{stream_id}-{sequence}", open_source(location)
+    index = bisect.bisect_right(segments, sequence, key=lambda segment: segment.first_sequence) - 1
     missing_error = NotFoundError(
         f"decision_id={decision_id} is not in this node's audit log: another node made it, or it is no longer kept"
         if isinstance(location, Path)
         else f"decision_id={decision_id} is not in the firm store: its node has not sent it, or it is no longer kept"
     )
-    if not segments or sequence - segments[-1].first_sequence >= 2**32:
+    if index < 0 or sequence - segments[index].first_sequence >= 2**32:
         raise missing_error
     try:
-        with source.open_segment(segments[-1]) as file:
+        with source.open_segment(segments[index]) as file:
             if not has_header(file):
                 raise missing_error
             header = read_header(file)
-            records, is_intact = read_records(file, header, sequence - segments[-1].first_sequence, 1)
+            records, is_intact = read_records(file, header, sequence - segments[index].first_sequence, 1)
     except FileNotFoundError:
         raise missing_error from None
     if not len(records) or find_unwritten_records(records, is_intact, header.dimension)[0]:

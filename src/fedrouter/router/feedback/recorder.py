@@ -23,6 +23,7 @@ from fedrouter.numerics.arrays import QUERY_ZERO_POINT, Array
 from fedrouter.policy.table.kernels import FLAG_EXPLORED, NO_MODEL
 from fedrouter.router.audit.label_sets import get_label_value, list_stored_label_values
 from fedrouter.router.audit.reader import find_record, parse_decision_id
+from fedrouter.router.audit.segments import Segment
 from fedrouter.router.feedback.decision_ids import DecisionRecord, get_blend_prefix
 from fedrouter.router.feedback.decryption import TokenDecryptor
 from fedrouter.router.feedback.files import FeedbackRow
@@ -45,6 +46,7 @@ class FeedbackLog:
         self._files, self._decryptor = open_feedback(settings), TokenDecryptor(settings)
         self._store = TableStore(settings.data_directory, settings.credentials.public_key)
         self._get_header = functools.lru_cache(64)(self._load_header)
+        self._segments_by_stream: dict[str, list[Segment]] = {}
 
     def record_group(self, group: Sequence[Feedback]) -> list[FeedbackOutcome]:
         """Return once the rows are durable. A repeat changes nothing, and other values are a conflict."""
@@ -103,7 +105,7 @@ class FeedbackLog:
     def _read_audit_record(self, feedback: Feedback) -> DecisionRecord:
         """A damaged record counts as missing, because the request is valid and a retry cannot succeed."""
         try:
-            record = find_record(self._data_directory, feedback.decision_id)
+            record = find_record(self._data_directory, feedback.decision_id, self._segments_by_stream)
         except (InvalidAuditLogError, NotFoundError) as error:
             if error.code == "erased":
                 raise
