@@ -153,6 +153,20 @@ def test_feedback_in_a_later_step_finds_the_logged_row_of_its_request(create_fir
     assert (history.stores[0].load_ledger().queries.values["withhold_reasons"] == WithholdReason.DUPLICATE).sum() > 10
 
 
+def test_hold_covers_the_rows_that_a_later_step_adds_to_its_queries(create_first_log):
+    history = create_first_log(0)
+    originals = [row for row in history.create_rows(80) if row["model"] == "small"]
+    copies = [
+        history._create_row((row["embedding"] + history.rng.normal(0, 0.02, SPACE.dimension)).tolist(), "small")
+        | {"query_id": row["query_id"]}
+        for row in originals
+    ]
+    history.append_rows(originals + copies + history.create_rows(300))
+    history.append_rows([history._create_row(row["embedding"], "large") for row in copies])
+    check_against_one_pass(history)
+    assert history.stores[0].load_ledger().header.holds[0].evaluation_count > len(copies)
+
+
 def test_first_log_after_an_erasure_takes_one_pass(create_first_log):
     history = create_first_log(0)
     history.append_queries(200)

@@ -58,6 +58,15 @@ def hold_queries(ledger: Ledger, query_indices: Array, cause: HoldCause) -> None
     ledger.drop_waiting_queries(np.isin(ledger.waiting_queries.values, query_indices))
 
 
+def extend_step_hold(ledger: Ledger) -> None:
+    """Hold the evaluations that a step of a first log has added to the held queries of earlier steps."""
+    evaluations = ledger.evaluations.values
+    reasons = ledger.queries.values["withhold_reasons"][evaluations["query"]]
+    is_added = (reasons & WithholdReason.SUSPECTED_DUPLICATE.value > 0) & (evaluations["hold_id"] == 0)
+    # No other cause holds a query of a first log.
+    hold_evaluations(ledger, np.flatnonzero(is_added), "similar_rows")
+
+
 def hold_evaluations(ledger: Ledger, indices: Array, cause: HoldCause) -> None:
     if not len(indices):
         return

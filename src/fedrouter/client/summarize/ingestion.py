@@ -17,7 +17,7 @@ from fedrouter.client.identity.row_identifier import RowIdentifier
 from fedrouter.client.ledger import retirement
 from fedrouter.client.ledger.cells import record_logged_values
 from fedrouter.client.ledger.groups import GroupCutter
-from fedrouter.client.ledger.holds import hold_queries
+from fedrouter.client.ledger.holds import extend_step_hold, hold_queries
 from fedrouter.client.ledger.partial import PartialLedger
 from fedrouter.client.ledger.price_spans import record_spans
 from fedrouter.client.ledger.registration import (
@@ -280,6 +280,8 @@ class _Ingestion:
         self._update_query_times()
         if len(doubtful_queries := np.concatenate(self._doubtful_queries)):
             hold_queries(ledger, doubtful_queries, "similar_rows")
+        if ledger.is_later_step:
+            extend_step_hold(ledger)
         if self._erased_queries:
             retirement.withdraw_queries(ledger, np.concatenate(self._erased_queries), WithholdReason.ERASED)
         self._clusters.save_clusters()
