@@ -35,6 +35,8 @@ import pyarrow.parquet as pq
 
 MODELS = [f"model-{index}" for index in range(5)]
 FILE_ROW_COUNT, DAY_COUNT, DAILY_GRADE_COUNT = 250_000, 30, 200
+# Up to this many rows, under 1.4% are held.
+MAX_SMALL_LOG_ROW_COUNT = 3_250_000
 START_MS, DAY_MS = 1_760_000_000_000, 86_400_000
 CASES = ["unchanged", "1% new", "new model", "new price", "30 late grades"]
 _waiting_seconds = Counter()
@@ -175,6 +177,8 @@ def run_rounds(directory, questions, admin, executor, options):
         timings["held"] = held_count = counts["withheld_evaluation_counts"].get("suspected_duplicate", 0)
         assert counts["released_evaluation_count"] + held_count > 0.99 * counts["evaluation_count"], counts
         assert held_count < 0.04 * counts["evaluation_count"], counts
+        if options.rows <= MAX_SMALL_LOG_ROW_COUNT:
+            assert counts["released_evaluation_count"] > 0.98 * counts["evaluation_count"], counts
         print(f"{case}:", ", ".join(f"{name}={round(value, 2)}" for name, value in timings.items()), flush=True)
         if run_command(*admin, "round", "close")["state"] == "held":
             run_command(*admin, "round", "approve")
