@@ -34,3 +34,5 @@ An entry reads up to two more tables for each model with a late price.
 
 **Tests.** `test_backdated_price_is_bounded_until_the_next_round` now requires the exact cost, and the old bound where other models grew.
 Also `test_late_prices_give_an_upper_bound_and_then_the_true_costs`, `test_table_from_before_a_lost_round_does_not_limit_a_backdated_price`.
+
+**Open.** `test_late_prices_give_costs_within_10_percent_of_punctual_ones` is an expected failure. Its costs are up to 1.53 times those of a punctual entry.

@@ -16,3 +16,5 @@ Until that pass, no process knows the text: `client erase` is not given the log.
 **Cost.** A digest of each text in the first pass over a log that holds an erased row.
 
 **Tests.** `test_feedback_that_repeats_an_erased_row_reaches_no_hosted_embedder`, and `test_erasure_log_for_the_judge_has_the_texts_that_were_unread_at_the_erasure`.
+
+**Open.** `test_judge_knows_the_text_of_an_erased_unread_row_before_the_next_upload` is an expected failure.

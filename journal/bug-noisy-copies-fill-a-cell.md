@@ -58,3 +58,5 @@ narrower filter in groups, it took 2.7 to 2.9 against 2.7 to 3.2.
 as before.
 
 **Test.** `test_many_copies_at_the_limit_of_the_signatures_fill_no_cell` in `tests/unit/client/test_near_copies.py`.
+
+**Open.** Of 200 copies at cosine 0.98, 198 are held, but all are in a centroid. At 0.99 no held one is. `test_vectors_of_held_near_copies_are_in_no_centroid` is an expected failure.

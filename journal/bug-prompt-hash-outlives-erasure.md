@@ -14,3 +14,5 @@ A label's digest in the turn, or as the hash's seed, would miss an erasure by de
 **Cost.** About 25 bytes in a turn. An erased conversation may change its model on another gateway. A request that is made after the erasure keeps its hash for a day, or its tool calls could not be continued.
 
 **Test.** `test_erasure_removes_the_hash_of_a_prompt`.
+
+**Open.** `test_request_of_an_erased_client_leaves_no_hash_of_its_prompt` is an expected failure.

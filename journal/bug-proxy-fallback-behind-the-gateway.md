@@ -14,3 +14,5 @@ A probe at the start was the other option. It fails while the proxy is down, and
 **Cost.** With a provider that refuses unknown fields, a worker's first restricted calls take one more round trip, which is not billed. An unrestricted first call can still fall back, unrecorded.
 
 **Test.** `test_proxys_own_fallback_gets_no_restricted_text`, `test_first_call_to_a_proxy_without_the_parameter_has_no_fallback`, and `test_provider_that_refuses_unknown_fields_answers_a_workers_first_restricted_request`.
+
+**Open.** `test_unrestricted_first_call_to_a_proxy_without_the_parameter_has_no_fallback` is an expected failure.

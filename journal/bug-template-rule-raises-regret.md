@@ -55,3 +55,6 @@ In the privacy benchmark, templates of one or two firms are decoded no better th
 One on half of them is removed from 0.4 on, as before. Below that, up to 88% of it stays instead of half.
 
 **Tests.** `test_removing_private_directions_raises_regret_by_at_most_5_percent`, `test_subject_of_a_specialist_is_kept_if_two_other_firms_have_it`, and the three tests of templates beside a subject or by chance in `test_private_directions.py`.
+
+**No test of what remains.** Small worlds do not show it reliably. With 30 firms and 64 dimensions, the ratio of the regrets was 0.84 to 1.07 in the three families (seeds 301 to 312).
+With 100 firms, `scale=0.1` and 64 dimensions, it was 1.00 in `nonlinear` (seeds 301 to 304), at 9 CPU s for each world.

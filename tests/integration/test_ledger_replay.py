@@ -149,6 +149,14 @@ def test_backup_repeats_an_upload_whose_rows_have_since_passed_the_maximum_age(f
     assert firm.read_uploads("backup")[:-1] == firm.read_uploads("state")
 
 
+@pytest.mark.xfail(strict=True, raises=LedgerError, reason="only the lost ledger has the erasure")
+def test_backup_from_before_an_erasure_catches_up(firm):
+    erase_rows(firm.directory / "state", {"client": ["client-0"]})
+    firm.upload_file(1)
+    firm.upload_file(None, "backup")
+    assert firm.read_uploads("backup")[:-1] == firm.read_uploads("state")
+
+
 def test_refused_erasure_leaves_a_backup_able_to_catch_up(firm):
     firm.upload_file(1)
     backup, identifiers = firm.directory / "backup", {"client": ["client-0"]}

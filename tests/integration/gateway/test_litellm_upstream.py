@@ -148,6 +148,16 @@ def test_first_call_to_a_proxy_without_the_parameter_has_no_fallback(services, g
         assert count_fallback_calls(new_gateway, gateway.clouds, services) == 0
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a reply shows that an upstream is a LiteLLM proxy")
+def test_unrestricted_first_call_to_a_proxy_without_the_parameter_has_no_fallback(services, gateway, start_gateway):
+    upstreams = {services.models[1]: gateway.upstreams[services.models[1]] | {"parameters": {}}}
+    with start_gateway(upstreams, environment={"LITELLM_KEY": LITELLM_KEY}) as new_gateway:
+        gateway.clouds.limited_name = "nova"
+        new_gateway.http.post("/v1/chat/completions", json=REQUEST)
+    paths = [path for path, _ in gateway.clouds.calls]
+    assert (any("nova" in path for path in paths), any("gemini" in path for path in paths)) == (True, False)
+
+
 def test_response_that_the_proxy_has_not_stored_is_refused_with_its_cause(gateway):
     reply = gateway.client.responses.create(model="nova", input="Draft a lease")
     body = {"model": "nova", "input": "Shorten it.", "previous_response_id": reply.id}

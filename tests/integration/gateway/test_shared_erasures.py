@@ -99,3 +99,22 @@ def test_erasure_removes_the_hash_of_a_prompt(start_gateway, services, upstream,
         for _ in range(2):  # The first call reads the erasures, and the second assumes them.
             store.run(usage.add_live_batch, batch, "node", 0, True)
     assert list_decisions() == [other_id]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an erasure names only the decisions before it")
+def test_request_of_an_erased_client_leaves_no_hash_of_its_prompt(start_gateway, services, postgres_server):
+    def list_decisions():
+        return [row[0] for row in run_statement(store_url, "SELECT decision_id FROM conversation_turns")]
+
+    def create_decision(client):
+        completion = create_completion(gateway, content=f"Draft a lease for {client}", routing={"client": client})
+        return get_short_decision_id(completion.fedrouter["decision_id"])
+
+    store_url = postgres_server.create_database()
+    with start_gateway({services.models[0]: {"base_url": services.upstream.url}}, store_url=store_url) as gateway:
+        create_decision("Roe")
+        wait_until(list_decisions)
+        run_command("client", "erase", "--client=Roe", "--unattributed=keep", f"--store-url={store_url}", "--json")
+        erased_id, other_id = map(create_decision, ("Roe", "Acme"))
+        wait_until(lambda: other_id in list_decisions())
+    assert erased_id not in list_decisions()

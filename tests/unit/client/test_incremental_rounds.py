@@ -328,6 +328,20 @@ def test_ordinary_rounds_load_a_part_and_read_only_new_rows(create_history, seed
     assert history.pass_kinds == {True: 5}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="these changes need all records in memory")
+@pytest.mark.parametrize("step", ["rotate_log", "erase_client", "edit_rows"])
+def test_rotation_erasure_or_edit_does_not_load_the_whole_ledger(create_history, step):
+    history = create_history(1)
+    if step == "rotate_log":
+        history.add_file(10)
+        history.add_file(10)
+        history.check_round()
+    with mock.patch.object(history.stores[0], "load_ledger", wraps=history.stores[0].load_ledger) as load_ledger:
+        getattr(history, step)(21)
+        history.summarize_log(history.stores[0])
+    assert load_ledger.call_count == 0
+
+
 @pytest.mark.parametrize("suffix", ["jsonl", "csv"])
 def test_invalid_row_after_the_part_that_was_read_has_its_number_in_the_file(create_history, suffix):
     (history := create_history(0)).config = LogConfig()

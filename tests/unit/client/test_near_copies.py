@@ -108,6 +108,15 @@ def test_copies_at_cosine_0_99_without_query_id_do_not_outweigh_other_queries(sh
         resolve_holds(ledger, "rewritten")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="cells have a wider limit for copies than groups")
+def test_vectors_of_held_near_copies_are_in_no_centroid():
+    rows, ledger = create_anonymous_rows(200, 0, models=["small"]), Ledger()
+    copies = embed_again(rows[[0] * 200], 0.98).replace_columns(model="large")
+    summary = summarize_rows(rows + copies, ledger, max_centroid_count=1)
+    held_count = np.count_nonzero(ledger.evaluations.values["hold_id"])
+    assert summary.sizes.sum() <= len(ledger.queries.values) - held_count
+
+
 def test_copies_at_cosine_0_99_that_arrive_one_in_each_round_fill_no_cell():
     rows, ledger = create_anonymous_rows(200, 0, models=["small"]), Ledger()
     copies = embed_again(rows[[0] * 30], 0.99).replace_columns(model="large")

@@ -34,6 +34,16 @@ def test_late_prices_give_no_lower_costs_than_punctual_ones_whatever_the_lengths
     assert (late > 0.98 * punctual).all()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="uploads do not state which rows paid the new price")
+def test_late_prices_give_costs_within_10_percent_of_punctual_ones(tmp_path):
+    """Two of four models halve their output price, and the lengths stay."""
+    late, punctual = (
+        PriceFederation(create_price_history(418), tmp_path / str(is_punctual), is_punctual).run_history()
+        for is_punctual in (False, True)
+    )
+    assert (late / punctual.clip(1)).max() < 1.1
+
+
 @pytest.mark.parametrize(
     ("has_token_counts", "token_counts", "ratios"), [(True, (4000, 300), (0.2, 1)), (False, (1500, 500), (1, 0.2))]
 )

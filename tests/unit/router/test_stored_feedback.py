@@ -3,6 +3,7 @@
 import dataclasses
 import time
 from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime
 from unittest import mock
 
 import pytest
@@ -12,11 +13,13 @@ from fedrouter.client.grade_copy import get_copy_directory, update_grade_copy
 from fedrouter.errors import RetryLaterError
 from fedrouter.firm_store import decision_keys, grades
 from fedrouter.firm_store.core import FirmStore
+from fedrouter.formats.identifiers import format_hash
 from fedrouter.router.feedback import stored
+from fedrouter.router.feedback.files import FeedbackRow
 from fedrouter.router.feedback.stored import StoredFeedback
 from fedrouter.router.in_process import Router
 from tests.support.cluster import wait_until
-from tests.support.firm_store import run_statement
+from tests.support.firm_store import run_statement, save_store_backup
 from tests.support.gateway import read_feedback_rows
 from tests.support.routing import create_embeddings
 from tests.support.usage import stop_store
@@ -138,3 +141,23 @@ def test_running_node_returns_its_keys_to_an_emptied_store(open_router, publishe
     keys = wait_until(lambda: router.store.run(decision_keys.load_decision_keys))
     run_statement(postgres_database_url, "DELETE FROM decision_key_trees")
     assert wait_until(lambda: router.store.run(decision_keys.load_decision_keys)) == keys
+
+
+NO_ERASURE_ENTRY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the sent log omits calibration rows")
+
+
+@pytest.mark.parametrize("query_id", ["decision", pytest.param(format_hash(1), marks=NO_ERASURE_ENTRY)])
+def test_restored_store_gets_back_a_grade_or_a_calibration_row(router, postgres_database_url, query_id):
+    add_grades(router, 1)
+    restore_store, feedback = save_store_backup(postgres_database_url), StoredFeedback(router.settings)
+    row = FeedbackRow(
+        query_id=query_id, model="b", quality=0.9, cost=0.004, timestamp=datetime.now(UTC), embedding_space="default",
+        client=None, matter=None, input_tokens=None, output_tokens=None, table_version=5, is_exploration=False,
+        expected_quality=None, expected_cost=None,
+    )  # fmt: skip
+    router.close()
+    feedback.append_rows(row.timestamp.date().isoformat(), [row])
+    earlier_count = len(list(feedback.read_lines()))
+    restore_store()
+    feedback.send_missing_rows()
+    assert (earlier_count, len(list(feedback.read_lines()))) == (2, 2)

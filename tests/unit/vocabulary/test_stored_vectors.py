@@ -127,3 +127,15 @@ def test_erasure_log_for_the_judge_has_the_texts_that_were_unread_at_the_erasure
     erased_set = open_erasure_log(tmp_path / "node").get_erased_set()
     assert find_erased_texts(erased_set, texts).all() and not erased_set.text_digests
     assert not find_erased_texts(erased_set, [row["query"] for row in create_legal_rows(595, 0)]).any()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an erasure reads no log")
+def test_judge_knows_the_text_of_an_erased_unread_row_before_the_next_upload(tmp_path):
+    rows = [row | {"client": "Acme" if index >= 595 else "Beta"} for index, row in enumerate(create_legal_rows(600, 0))]
+    options = {"firm_id": "f", "models": ["a"], "embedder": "default", "state_directory": tmp_path / "state"}
+    fedrouter.summarize_log(write_json_lines(tmp_path / "log.jsonl", rows[:599]), **options)
+    write_json_lines(tmp_path / "log.jsonl", rows)
+    erase_rows(tmp_path / "state", {"client": ["Acme"]})
+    ErasureSender(tmp_path / "state", lambda: [create_private_directory(tmp_path / "node")], None, "").send_erasures()
+    erased_set = open_erasure_log(tmp_path / "node").get_erased_set()
+    assert find_erased_texts(erased_set, [row["query"] for row in rows[595:]]).tolist() == [True] * 5
