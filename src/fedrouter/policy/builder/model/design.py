@@ -134,7 +134,7 @@ def create_design(
     features /= deviations
     distances = np.maximum(distances - spreads / evidence.sizes, 0).astype(np.float32)
 
-    spread = executor.submit(estimate_query_spread, features, distances, evidence.sizes, firm_regions)
+    spread = executor.submit(estimate_query_spread, features, distances, evidence.sizes, firm_regions, deviations)
     counts, cells = future_cells.result()
     topic_counts = np.bincount(cells["contributions"], counts * is_in_topic[cells["centroids"]])
     return Design(

@@ -12,6 +12,8 @@ from fedrouter.policy.builder.model.shrinkage import Floats
 # sampling noise is this share of the latter's variance in every direction.
 _MIN_SIZE_RATIO, _MIN_SAMPLING_SHARE = 2.0, 0.9
 _MAX_FEATURE_COUNT = 16
+# Twice the most that unit vectors can have. Far above it, the slopes of the costs and their variance raise each other.
+_MAX_TOTAL_VARIANCE = 2.0
 
 
 class QuerySpread(NamedTuple):
@@ -20,9 +22,10 @@ class QuerySpread(NamedTuple):
 
 
 def estimate_query_spread(
-    features: NDArray[np.float32], mixture_distances: Floats, sizes: Floats, firm_regions: NDArray[np.intp]
-) -> QuerySpread:
-    """All arguments are per centroid. `firm_regions` has one index per firm and region.
+    features: NDArray[np.float32], mixture_distances: Floats, sizes: Floats, firm_regions: NDArray[np.intp],
+    deviations: NDArray[np.float32],
+) -> QuerySpread:  # fmt: skip
+    """`features` are in units of `deviations` [F]. `firm_regions` has one index per firm and region for each centroid.
 
     n times the covariance of a firm's mean over n queries in a region is that of the queries, plus n times that between
     firms. The means over few and over many queries give two such equations.
@@ -42,6 +45,8 @@ def estimate_query_spread(
         return unknown
     covariance = small - (large - small) * (small_size / (large_size - small_size))
     if np.linalg.eigvalsh(covariance - _MIN_SAMPLING_SHARE * small).min() <= 0:
+        return unknown
+    if covariance.diagonal() @ deviations[: len(covariance)] ** 2 > _MAX_TOTAL_VARIANCE:
         return unknown
     between_shares = (squares - compute_squared_norms(means)) / float(np.trace(covariance))
     return QuerySpread(covariance, np.clip(1 - between_shares, 0, 1)[firm_regions])
