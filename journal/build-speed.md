@@ -62,6 +62,9 @@ threads. Small matrix products were also several times slower on several threads
 The estimator is the same, but sums have another order, and k-means and the dictionary amplify a rounding error into another local optimum. One rule changed: a flagged firm's centroids now enter the atoms'
 dictionary, as they always entered the regions, because flags are known only after the regressions. Its cells still do not enter the atoms' scores.
 
+An independent tester measured that rule on the 80 firms of `test_atoms.py`, whose regret x 1,000 is 11.8. With 3 or 8 inverted graders it was 12.0 instead of 12.4 to 12.7. Where those firms also had false centroids, it rose by up to 9%.
+Where 8 such firms held three quarters of the weight, it was 49 to 63 instead of 37 to 48. The same firms with true scores are mostly not flagged, and gave 39 to 42 under both rules. So flags never kept false centroids out.
+
 | Regret x 1,000, on seeds that no choice here used | Before | After |
 |---|---|---|
 | Legal texts, 400 firms, seeds 301 to 303 | 17.5, 14.9, 15.8 | 17.3, 14.9, 15.8 |
