@@ -79,8 +79,8 @@ if the groups explain half of the table's variance between models. Otherwise it 
 | `test_atoms.py`, quality linear in the embedding | 0.09 | -0.06 ± 0.07 | 11 | 44 |
 | `test_atoms.py`, each phrase with its own effect | 0.08 | 0.17 ± 0.10 | 86 | 46 |
 
-The gate forgoes the gains in the second and the last row, because nothing that we measured tells them from the rows below and above. The builder does not try if the median region has 30% of a query's
-variance, as in the families (48%) and formulaic text (53%), against 21% for varied text. With synonyms, the generator of `test_atoms.py` goes from 72 to 13, against 37 before.
+The gate forgoes the gains in the second and the last row, because nothing that we measured tells them from the rows below and above. The builder did not try if the median region had 30% of a query's
+variance, as in the families (48%) and formulaic text (53%), against 21% for varied text. That test [failed at full size](bug-large-federation-gets-no-atoms.md), and now takes the median centroid. With synonyms, the generator of `test_atoms.py` goes from 72 to 13, against 37 before.
 
 **Real data still does not confirm the atoms.** RouterBench's queries have one topic each, and its cells refuse them. Real legal text has more phrases than 512 atoms hold, and its synonyms are less exact.
 

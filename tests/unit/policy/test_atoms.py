@@ -17,6 +17,7 @@ from fedrouter.formats.table import TableData
 from fedrouter.numerics.task_pool import TaskPool
 from fedrouter.policy.builder import atoms
 from fedrouter.policy.builder.atoms import add_atom_arrays
+from fedrouter.policy.builder.atoms.dictionary import learn_dictionary
 from fedrouter.policy.table.routing_table import RoutingTable
 from tests.support.client_logs import create_rows
 
@@ -67,10 +68,10 @@ def get_summaries(effects):
     return summaries
 
 
-def measure_regrets(effects):
-    """Return the regret with the table's atoms, and without them."""
+def measure_regrets(effects, table=None):
+    """Return the regret with the atoms of `table`, by default `get_table(effects)`, and without them."""
     data, parts = (
-        get_table(effects).data,
+        (table or get_table(effects)).data,
         (sample_queries(firm, 300, effects, 1) for firm in range(FIRM_COUNT)),
     )
     embeddings, quality = map(np.concatenate, zip(*parts, strict=True))
@@ -82,6 +83,27 @@ def measure_regrets(effects):
 def test_atoms_remove_the_noise_of_unrelated_phrases():
     regret, linear_regret = measure_regrets("shared")
     assert regret < 0.3 * linear_regret
+
+
+def test_atoms_remain_if_most_regions_are_rare_subjects():
+    """A large federation has enough firms for a region of each rare subject, and those lie far from the mean query."""
+    subjects, summaries = np.random.default_rng(2).normal(size=(400, DIMENSION)), []
+    subjects *= 0.85 / np.linalg.norm(subjects, axis=1, keepdims=True)
+    for firm, summary in enumerate(get_summaries("shared")):
+        centroids = summary.centroids.copy()
+        centroids[:16] = subjects[(16 * firm + np.arange(16)) % len(subjects)] + 0.1 * centroids[:16]
+        summaries.append(replace(summary, centroids=centroids))
+    table = build_table(summaries, MODELS)
+    assert np.median(np.linalg.norm(table.data.arrays.region_centers.astype(float), axis=1)) > 0.6
+    regret, linear_regret = measure_regrets("shared", table)
+    assert regret < 0.6 * linear_regret
+
+
+def test_no_dictionary_is_learned_if_each_query_has_one_topic():
+    rng = np.random.default_rng(3)
+    topics = rng.normal(size=(40, DIMENSION)).astype(np.float32) / np.sqrt(2 * DIMENSION, dtype=np.float32)
+    points, firms = topics[rng.integers(len(topics), size=800)], np.repeat(np.arange(20), 40)
+    assert learn_dictionary(points, np.full(len(points), 50), firms, topics, 1.0, TaskPool(1)) is None
 
 
 def test_atoms_cost_nothing_if_phrases_of_the_same_firms_have_unrelated_effects():

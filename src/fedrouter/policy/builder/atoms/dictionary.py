@@ -15,8 +15,9 @@ from fedrouter.policy.builder.atoms.pursuit import pursue_atoms
 from fedrouter.policy.builder.regions import MIN_REGION_FIRM_COUNT, normalize_rows
 
 _CYCLE_COUNT, _WHITENING_RIDGE = 2, 0.05
-# If the median region has more than this share of a query's variance, a query has one topic and not several phrases.
-_MAX_ATOM_SHARE = 0.3
+# If the median centroid has more than this share of a query's variance, a query has one topic and not several phrases.
+# The median region's share would grow with the federation's size. See journal/bug-large-federation-gets-no-atoms.md.
+_MAX_CENTROID_SHARE = 0.4
 # The steps and the threshold of the pursuit that finds the phrases which a whole cluster has.
 _PURSUIT = (4, 0.4)
 # Of two atoms with a higher cosine, the less used one is dropped. A phrase with two atoms has two weak codes.
@@ -43,7 +44,7 @@ def learn_dictionary(
 
     `firms` are sorted. `query_variance` is the total of all dimensions. Return None if a query is no sum of atoms.
     """
-    if np.median(compute_squared_norms(centers)) > _MAX_ATOM_SHARE * query_variance:
+    if np.median(compute_squared_norms(points)) > _MAX_CENTROID_SHARE * query_variance:
         return None
     scales = np.sqrt(np.minimum(sizes, _MAX_CENTROID_WEIGHT), dtype=np.float32)[:, None]
     labels, refine_atoms = assign_clusters(points, centers, executor), partial(_refine_atoms, points, firms, executor)
