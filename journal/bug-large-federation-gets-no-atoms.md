@@ -18,6 +18,7 @@ The limit was chosen on short logs, at 21%. The full size has 31%, so its table 
 |---|---|---|---|
 | Varied text, 1,000 to 7,000 rows; 20 and 160 firms (seed 302) | 0.22, 0.22 | 0.23, 0.24 | 0.29, 0.29 |
 | 20,000 to 400,000 rows; 10 and 80 firms (seed 302) | 0.26, 0.28 | 0.26, 0.28 | 0.30, 0.30 |
+| 20,000 to 150,000 rows; 400 firms (seed 302) | 0.29 | 0.28 | 0.30 |
 | The run's uploads; 5, 40 and 400 firms (seed 301) | 0.26, 0.28, **0.31** | 0.25, 0.28, 0.28 | 0.30, 0.30, 0.30 |
 | The ten families; 10 and 100 firms | 0.35 to 0.53 | 0.34 to 0.47 | 0.50 to 0.57 |
 | Formulaic text; 10 to 160 firms, short and long logs | 0.44 to 0.62 | 0.42 to 0.56 | 0.51 to 0.64 |
@@ -40,7 +41,11 @@ All 40 firms gain, and none is behind its own router, which has 65.0 on average.
 
 ## Cost
 
-A federation that had lost its atoms pays for them again, in its build and in each decision. So the third run's times are those of tables without atoms.
+A federation that had lost its atoms pays for them again. From the run's uploads, three alternating builds with four threads on a busy machine took 18.7 to 19.9 CPU s before and 20.9 to 22.2 after.
+The wall times were too noisy to compare. The table grows from 1.15 to 1.58 MB, and a decision multiplies 458 more vectors, which we did not time. So the third run's times are those of tables without atoms.
+
+Tables are byte-identical where both tests agree: on three worlds of varied text with seed 302 (regrets of 19.2, 15.0 and 13.0), two of formulaic text, and two families. RouterBench was not run again.
+The limit is still a threshold, and both of its sides were measured only on generated data.
 
 ## Test
 
