@@ -292,7 +292,7 @@ The second attempt reused the federation's key with an empty store. The nodes' f
 |---|---|---|
 | The first round waits for the largest log on the slowest machine | 90% had uploaded after 25 s, and the last after 53 s. It computed for 47 s, at 0.62 of the median speed, against a limit of 8 | A second core for the largest firms. A firm's work cannot move, since its log cannot. [The passes](text-pipeline.md) are at three times their limit, with no large part left |
 | The build is 40% of a later round | 17 to 21 CPU s on 3.5 of 8 cores | [The regressions' short NumPy calls](build-speed.md) hold the interpreter's lock. An unchanged round still builds everything |
-| One slow node ends a round | 90% served the unchanged table after 1.3 s. The last took 4.8 s, at speed 0.54 and beside 300 decisions a second | Less work in applying a blend. By the 90% mark, the round takes 8.9 s |
+| One slow node ends a round | 90% served the unchanged table after 1.3 s. The last took 4.8 s, at speed 0.54 and beside 300 decisions a second | Less work in applying a blend. By the 90% mark, the round takes 8.8 s |
 | The decisions' p99 is the disk's | A machine's p99 correlates at 0.86 with that of a bare flush on it, and at 0.02 with its load. The 159 machines whose flush has a p99 under 5 ms had 8.7 and 17 ms; the 49 above 15 ms had 56 and 99 | A faster disk. A reply waits for the flush in progress and then for its own, and we keep that durability |
 | Uploads of unchanged logs wait for the coordinator | 57% of 1.8 s | [10 ms of CPU for each firm](round-latency.md), without a hot spot |
 
