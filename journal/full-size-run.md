@@ -297,3 +297,8 @@ The second attempt reused the federation's key with an empty store. The nodes' f
 | Uploads of unchanged logs wait for the coordinator | 57% of 1.8 s | [10 ms of CPU for each firm](round-latency.md), without a hot spot |
 
 The gateway's gap is in [its own entry](gateway-stream-scheduling.md), as are [20 million rows](first-log-in-steps.md) and [lasting overload](lasting-overload.md).
+
+## Fourth run
+
+The third run's regret of 32.2 was a bug: [its tables had no atoms](bug-large-federation-gets-no-atoms.md). Atoms add work to the build, the download, each blend and each decision, so all of its figures flatter the product.
+The question: what are the job's times and its regret with atoms, and does the bound on the embedder's downloads hold for 400 nodes? The cluster has one coordinator, and the faults are not repeated.
