@@ -179,9 +179,10 @@ class UpstreamCall:
 
     def _add_events(self, events: list[bytes]) -> None:
         """The time that the caller takes to read the content does not count toward the deadline."""
+        answer = self.answer
         for event in events:
-            kind = self.answer.read_event(data := get_event_data(event))
-            if kind is EventKind.CONTENT:
+            data = get_event_data(event)
+            if answer.read_increment(data) or (kind := answer.read_other_event(data)) is EventKind.CONTENT:
                 self._has_content, self._deadline = True, math.inf
             elif kind is EventKind.LAST or kind is EventKind.ERROR:
                 self.events.append(event)

@@ -184,8 +184,10 @@ class Answer(msgspec.Struct, eq=False):
         return True
 
     def read_event(self, data: bytes) -> EventKind:
-        if self.read_increment(data):
-            return EventKind.CONTENT
+        return EventKind.CONTENT if self.read_increment(data) else self.read_other_event(data)
+
+    def read_other_event(self, data: bytes) -> EventKind:
+        """Read an event for which `read_increment` has returned False."""
         try:
             document = msgspec.json.decode(data)
         except (ValueError, RecursionError):
