@@ -8,7 +8,20 @@
 
 **Fix.** The short limit also ends once 64 requests in a row have started without waiting. That takes at least four iterations of the event loop without a queue, which an overloaded worker does not have.
 
-**Not confirmed on real processes.** The one later run, on a busier machine where 833 a second was 80% of the rate served in the overload, still refused 381 of 7,497. The test below shows the mechanism and its fix only with a simulated clock.
+**On real processes,** one later run still refused 381 of 7,497. That fits the level of the load: 833 a second takes 85% to 99% of a core on this machine, also before any overload.
+Single runs with the same rate before and after an overload, of which none refused a request before it:
+
+| Rate | Overload | Refused in the first second after it | Refused in the next 11 to 14 s |
+|---|---|---|---|
+| 400 | 2,500 for 10 s | 147 | 0 |
+| 600 | 2,500 for 10 s | 0 | 0 |
+| 833 | 3,500 for 20 s | 45 | 0 |
+| 833 | 5,000 for 40 s | 126 | 855 of 11,662 |
+
+In the last run, seven seconds without a refusal came first, in which the median wait grew to 0.6 s. So the long limit had returned, and the later refusals were a new overload. Whether the worker or the machine had become slower was not isolated.
+With a simulated clock, random arrivals and pauses of up to 0.3 s, nothing was refused at up to 97% of the capacity, and 3% to 6% at 105%, with or without an earlier overload.
+
+An earlier attempt at the last run ended because three connections closed without a reply. That did not recur, and its cause is unknown.
 
 **Cost.** Near its capacity, a worker returns to the long limit more often.
 

@@ -231,3 +231,20 @@ Three alternating runs on a separate virtual machine, whose host was busy: two r
 | Gateway, 1 KB | 1,899; 875; 1,871 | 654; 644; 724 | 16,652; 16,560; 19,993 |
 | Node, vectors | 36,605; 31,290; 29,269 | 40,024; 25,748; 23,795 | |
 | Node, texts | 17,628; 16,698; 15,088 | | 78,672; 72,041; 52,636 |
+
+## Whether stream scheduling and the sent log slowed short requests
+
+Alternating runs had suggested 0.94 of the rate of bb7984d2. But two processes of that one commit differed by 6% over 20 runs side by side, so more runs of one pair of processes do not settle such a question.
+`benchmarks.gateway.compare_versions` starts a new pair for each sample, and runs both at once on one core. The figures are ratios to bb7984d2, with standard errors, at load averages of 7 to 80.
+
+| Request | CPU time | Sample | Bytecodes in the event loop, before and after |
+|---|---|---|---|
+| Gateway, 1 KB | 1.00 ± 0.02 | 15 pairs | 8,144 and 8,266 |
+| Gateway, a stream of 100 events | 1.04 ± 0.01 | 10 pairs | 20,353 and 20,974 |
+| The same, with the change below | 1.025 ± 0.013 | 12 pairs | |
+| Node, one vector | 1.02 and 0.98, each ± 0.05 | 2 pairs, 30 alternating runs | 234 and 237 |
+| Node, one text | 0.95 and 0.97, each ± 0.05 | The same | 364 and 332 |
+| Gateway with a budget and keys, SQLite and PostgreSQL | 1.04 and 1.07 | One pair each, so within the differences between processes | |
+
+A stream pays for moving its socket to the poller and back, and for `relay_chunks`, which takes 0.97 µs an event against 0.72 for `relay_part` without the HTTP parser. Events that arrive with the reply's head now skip their classification: 0.48 µs each instead of 0.71.
+That is about 1% of a stream, which the pairs cannot resolve. The sent log and the decision ID of a turn are only stored with a shared store, so they are no cause in the first three rows.
