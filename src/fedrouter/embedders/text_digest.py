@@ -146,7 +146,8 @@ def _fold_characters(source: Array, size: int, characters: Array, output: Array)
         code_point, index = read_code_point(source, index + count, size)
         row = uint64(min(code_point, len(characters) - 1))
         low, high = characters[row, 0], characters[row, 1]
-        if not high:
+        # Another thread may have written only one half. Neither is 0 in a whole entry.
+        if not (low and high):
             return 0
         write_integer(output, position + count, low)
         write_integer(output, position + count + 8, high)

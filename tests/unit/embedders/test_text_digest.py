@@ -1,5 +1,6 @@
 from unittest import mock
 
+import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
@@ -20,3 +21,13 @@ def test_digest_keeps_its_value():
     """Ledgers, audit logs and feedback store it."""
     texts = ["Is Müller\u2019s lease valid?", " is MU\u0308LLER's  lease\u200b valid"]
     assert text_digest.compute_text_digests(texts) == [0x1D51212FE1C815EA] * 2
+
+
+@pytest.mark.parametrize("half_index", [0, 1])
+def test_half_written_entry_of_a_character_counts_as_missing(half_index):
+    text = "Café " * 300
+    expected = text_digest.compute_text_digest(text)
+    characters = text_digest._get_folded_characters().copy()
+    characters[ord("é"), half_index] = 0
+    with mock.patch.object(text_digest, "_get_folded_characters", lambda: characters):
+        assert text_digest.compute_text_digest(text) == expected
