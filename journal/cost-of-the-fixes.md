@@ -28,3 +28,18 @@ With a store, [pacing the audit log](audit-backpressure.md) costs batches 30%. [
 | A silent node | It accepts exit status 75 from `router block` |
 | The admin's large change log | It sends protocol 3 |
 | A late price, in two histories | It gives `--confirm`. One also omits its check between rounds, where the table now holds [an upper bound](late-prices.md), three times the true cost |
+
+## After the work on speed
+
+The same method, with 838334df. Cells are the lowest and the highest median of the three runs.
+
+| Benchmark | 0.4.0 | After |
+|---|---|---|
+| Gateway, 1 KB, requests a second | 1,770 to 2,096 | 1,662 to 2,286 |
+| Node, vectors a second | 37,600 to 45,200 | 37,600 to 47,200 |
+| Node, texts a second | 22,200 to 24,900 | 23,100 to 24,800 |
+| 300,000 rows, 1% new, s (each round) | 1.25 to 1.70 | 1.00 to 1.14 |
+| The same, unchanged, s | 0.28 to 0.38 | 0.29 to 0.38 |
+
+That cannot resolve 5%. [Paired processes on one core](gateway-profile.md) can, and gave 1.00 ± 0.02 of the earlier CPU time for a short request. The benchmark's CPU figure for an unchanged round rose from 3.5 to 3.7 s to 4.6 to 5.0; the cause was not traced.
+A ninth script needs a copy, which accepts the new 503 of a gateway's `/readyz` during an outage of the store.

@@ -228,16 +228,7 @@ These machines had 46 to 104 GFLOP/s, with a median of 84, and their hosts took 
 
 Failed requests: 0. Failed audit replays: 0. Regret x 1,000 is 32.2, against 70.5 for the own routers. 1 firms are behind, 0 significantly. Peak memory: client 1430 MiB, coordinator 3254 MiB.
 
-| Goal | Second run | Now | Target | Limit |
-|---|---|---|---|---|
-| First round, s | 358 | **62.7**, and 77.2 in the next section | 60: missed | 12 |
-| First upload and blend of the 66 largest logs, CPU µs a row | About 150 on the last machine | **19.0** at the median, 11.7 to 27.9. On one fast machine, 11.6 to 12.7 | 15: met only on fast machines | About 4 |
-| Decisions, p99 and p99.9, ms | 47 and 899 | **32 and 70** | 20: missed. 100: met | 11 and 25 |
-| 1% new rows, s | 147 | **14.6** | 15: met | 0.4 |
-| Unchanged logs, s | 31 | **12.4** | 11: missed | 0.3 |
-| The build, s | 10 to 14 | **5.0 to 5.8** | 4: missed | 0.3 |
-
-Each is one run.
+The 66 largest logs took 19.0 CPU µs a row at the median. **These tables lacked their atoms,** so [the fourth run](#fourth-run) has the figures that count.
 
 ### A coordinator and a fifth of the firms freeze
 
@@ -282,23 +273,72 @@ decisions: the slowest took 559 ms, outside the rounds, and 512 ms within them. 
 
 The first attempt had a coordinator whose host took about 70% of its busy time, and which sent 50 MB/s. Rounds took 196, 103 and 37 s, and builds 17 to 23 s. That machine was replaced, but it showed two bugs:
 [a connect timeout that never sufficed](bug-connect-timeout-starves-clients.md), and 400 unlimited downloads of the embedder, which sent 18 GB for 12 and took five minutes. Each worker now sends 8 files at a time.
-The runs above have the first fix and not the second, which was tested only on loopback.
+The runs above have the first fix and not the second, which the fourth run has.
 
 The second attempt reused the federation's key with an empty store. The nodes' floors and the admin's change log then raised the restore alarm, as they should. The cluster cost 290 core-hours in all.
-
-### What stands in the way now
-
-| Gap | Measurement | What would close it |
-|---|---|---|
-| The first round waits for the largest log on the slowest machine | 90% had uploaded after 25 s, and the last after 53 s. It computed for 47 s, at 0.62 of the median speed, against a limit of 8 | A second core for the largest firms. A firm's work cannot move, since its log cannot. [The passes](text-pipeline.md) are at three times their limit, with no large part left |
-| The build is 40% of a later round | 17 to 21 CPU s on 3.5 of 8 cores | [The regressions' short NumPy calls](build-speed.md) hold the interpreter's lock. An unchanged round still builds everything |
-| One slow node ends a round | 90% served the unchanged table after 1.3 s. The last took 4.8 s, at speed 0.54 and beside 300 decisions a second | Less work in applying a blend. By the 90% mark, the round takes 8.8 s |
-| The decisions' p99 is the disk's | A machine's p99 correlates at 0.86 with that of a bare flush on it, and at 0.02 with its load. The 159 machines whose flush has a p99 under 5 ms had 8.7 and 17 ms; the 49 above 15 ms had 56 and 99 | A faster disk. A reply waits for the flush in progress and then for its own, and we keep that durability |
-| Uploads of unchanged logs wait for the coordinator | 57% of 1.8 s | [10 ms of CPU for each firm](round-latency.md), without a hot spot |
-
-The gateway's gap is in [its own entry](gateway-stream-scheduling.md), as are [20 million rows](first-log-in-steps.md) and [lasting overload](lasting-overload.md).
 
 ## Fourth run
 
 The third run's regret of 32.2 was a bug: [its tables had no atoms](bug-large-federation-gets-no-atoms.md). Atoms add work to the build, the download, each blend and each decision, so all of its figures flatter the product.
 The question: what are the job's times and its regret with atoms, and does the bound on the embedder's downloads hold for 400 nodes? The cluster has one coordinator, and the faults are not repeated.
+
+The machines had 44 to 103 GFLOP/s, with a median of 81, and slower disks. All nodes had the embedder 11 s before the opening, and no request timed out. The cluster cost 118 core-hours.
+
+| Phase | Limit, s | Half | 90% | Last | Computing | Waiting for the core | Disk | Network | Asleep | Finished | The last machine, and its seconds in those states |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| first: upload | 8.3 | 5.9 | 25.3 | 56.2 | 33% | 3% | 0% | 1% | 0% | 63% | 1,550,967 rows, speed 0.84: 51.2/4.1/0.6/0.3/0.0 |
+| first: build |  |  |  | 6.2 | 23.2 CPU s |  |  |  |  |  |  |
+| first: table served | 4.9 | 2.5 | 3.5 | 4.5 | 9% | 20% | 1% | 41% | 0% | 29% | 95,663 rows, speed 0.95: 1.1/1.6/0.0/1.8/0.0 |
+| first: blend written | 0.0 | 2.4 | 3.4 | 3.9 | 11% | 3% | 1% | 9% | 46% | 30% | 206,632 rows, speed 0.97: 0.6/0.3/0.0/0.3/2.8 |
+| first: blend served | 0.0 | 3.4 | 4.4 | 8.6 | 19% | 17% | 1% | 38% | 0% | 25% | 1,550,967 rows, speed 0.84: 3.5/2.1/0.0/2.9/0.0 |
+| **first: in all** |  |  |  | **71.0** |  |  |  |  |  |  |  |
+| 1% new: upload | 0.1 | 1.2 | 2.4 | 11.6 | 27% | 12% | 1% | 15% | 0% | 45% | 1,550,967 rows, speed 0.84: 3.4/8.0/0.1/0.2/0.0 |
+| 1% new: build |  |  |  | 5.5 | 22.1 CPU s |  |  |  |  |  |  |
+| 1% new: table served | 0.0 | 1.8 | 2.5 | 4.7 | 27% | 14% | 2% | 31% | 0% | 26% | 398,720 rows, speed 0.54: 2.4/2.0/0.0/0.3/0.0 |
+| 1% new: blend written | 0.0 | 1.2 | 1.7 | 1.9 | 1% | 3% | 0% | 11% | 51% | 33% | 378,982 rows, speed 0.98: 0.1/0.2/0.0/0.1/1.4 |
+| 1% new: blend served | 0.0 | 1.9 | 2.5 | 4.7 | 27% | 13% | 2% | 32% | 0% | 25% | 398,720 rows, speed 0.54: 2.4/2.0/0.0/0.3/0.0 |
+| **1% new: in all** |  |  |  | **21.9** |  |  |  |  |  |  |  |
+| unchanged: upload | 0.0 | 0.9 | 1.3 | 1.4 | 10% | 6% | 1% | 53% | 0% | 30% | 1,550,967 rows, speed 0.84: 0.3/0.8/0.0/0.3/0.0 |
+| unchanged: build |  |  |  | 5.8 | 22.9 CPU s |  |  |  |  |  |  |
+| unchanged: table served | 0.0 | 1.1 | 1.5 | 3.8 | 37% | 16% | 2% | 23% | 0% | 22% | 1,550,967 rows, speed 0.84: 2.6/0.8/0.0/0.4/0.0 |
+| unchanged: blend written | 0.0 | 0.5 | 0.6 | 0.8 | 3% | 5% | 1% | 34% | 46% | 10% | 1,550,967 rows, speed 0.84: 0.0/0.1/0.0/0.3/0.4 |
+| unchanged: blend served | 0.0 | 1.2 | 1.5 | 3.9 | 37% | 15% | 2% | 25% | 0% | 21% | 1,550,967 rows, speed 0.84: 2.6/0.8/0.0/0.5/0.0 |
+| **unchanged: in all** |  |  |  | **11.1** |  |  |  |  |  |  |  |
+
+| Decisions | Count | p50, ms | p99 | p99.9 | Longest |
+| --- | --- | --- | --- | --- | --- |
+| All | 2,496,609 | 4.4 | 43.3 | 83.0 | 234.8 |
+| During rounds | 1,327,998 | 4.4 | 43.3 | 83.0 | 234.8 |
+| Client idle | 2,351,669 | 4.4 | 43.3 | 83.0 | 234.8 |
+| Client busy | 144,940 | 4.6 | 36.4 | 66.8 | 133.6 |
+| The generator's own delay | 2,496,609 | 1.0 | 7.0 | 20.8 | 117.4 |
+| A bare flush (the limit) | 143,749 | 0.8 | 14.5 | 33.0 | 117.0 |
+
+Failed requests: 0. Failed audit replays: 0. Regret x 1,000 is 13.7, against 70.6 for the own routers. 0 firms are behind, 0 significantly. Peak memory: client 1408 MiB, coordinator 3440 MiB.
+
+The first table arrives sooner than its "limit", which counts uncompressed copies.
+
+| Goal | Second run | Third, without atoms | Fourth | Target | Limit |
+|---|---|---|---|---|---|
+| First round, s | 358 | 62.7; 77.2 | **71.0** | 60: missed | 11 to 13 |
+| First upload and blend, CPU µs a row | About 150 on the last machine | 19.0 | **18.7** at the median of the 66 largest logs, 12.0 to 33.5 | 15: met only on fast machines | About 4 |
+| Decisions, p99 and p99.9, ms | 47 and 899 | 32 and 70 | **43 and 83** | 20: missed. 100: met | 15 and 33 |
+| 1% new rows, s | 147 | 14.6 | **21.9** | 15: missed | 0.4 |
+| Unchanged logs, s | 31 | 12.4 | **11.1** | 11: missed | 0.3 |
+| The build, s | 10 to 14 | 5.0 to 5.8 | **5.5 to 6.2** | 4: missed | 0.3 |
+| Regret x 1,000 | 19.1 | 32.2 | **13.7** | | |
+
+Each cell is one run. The times differ between the third and the fourth mostly by which firm drew which machine.
+
+## What stands in the way
+
+| Gap | Measurement | What would close it |
+|---|---|---|
+| The first round waits for a large log on a slow machine | 90% had uploaded after 25 s, and the last after 56 s. It computed for 51 s, against a limit of 8 | A second core for the largest firms. A firm's work cannot move, since its log cannot. [The passes](text-pipeline.md) are at three times their limit on a fast machine, with no large part left |
+| That machine also ends the round with 1% new rows | 90% had uploaded after 2.4 s, and the fifth-last after 4.7. The last took 11.6 s, and waited for its core for 8.0, behind 270 decisions a second | The same. The client's niceness gives way to the node, as intended |
+| The build is half of an unchanged round | 22 to 23 CPU s on 4 of 8 cores | [The regressions' short NumPy calls](build-speed.md) hold the interpreter's lock. An unchanged round still builds everything |
+| One slow node ends each round | 90% served the unchanged table after 1.5 s, and the last after 3.9 | Less work in applying a blend |
+| The decisions' p99 is the disk's | A machine's p99 correlates at 0.79 with that of a bare flush on it, and at 0.19 with its load. The 55 machines whose flush has a p99 under 5 ms had 9.5 and 18 ms; the 95 above 15 ms had 59 and 108 | A faster disk. A reply waits for the flush in progress and then for its own, and we keep that durability |
+| Uploads of unchanged logs wait for the coordinator | 53% of 1.3 s | [10 ms of CPU for each firm](round-latency.md), without a hot spot |
+
+The gateway's gap is in [its own entry](gateway-stream-scheduling.md), as are [20 million rows](first-log-in-steps.md) and [lasting overload](lasting-overload.md).
