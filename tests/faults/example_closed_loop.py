@@ -11,7 +11,16 @@ from fedrouter.integrations.messages import DecisionReport
 from tests.faults import closed_loop_traffic as traffic
 from tests.faults.closed_loop_traffic import GATEWAY_NAME, JUDGE_MODEL, KEPT_CLIENT, SPENT_COST_WEIGHT
 from tests.faults.example_history import MODELS, during
-from tests.faults.history import BudgetChange, Fault, FirmNodeState, LabelErasure, ModelCall, ProviderCall, TokenProbe
+from tests.faults.history import (
+    BudgetChange,
+    Fault,
+    FirmNodeState,
+    LabelErasure,
+    ModelCall,
+    ProviderCall,
+    RetiredGroups,
+    TokenProbe,
+)
 
 # 40 input tokens, 20 cached ones at a tenth of their price, and 100 output tokens, at 2 and 8 USD per million.
 _COST = 884e-6
@@ -73,6 +82,15 @@ def add_feedback_uploads(history, added_count, time=75):
         history.add_upload(round_id, traffic.FIRM_NAME, upload_time, is_acknowledged=False, **arrays)
 
 
+def add_uploads_around_new_party(history, size_change, retired_groups):
+    """The second upload has ledger sequence 4, and `size_change` more queries than the first, which has no receipt."""
+    add_call(history)
+    history.events.append(RetiredGroups(firm_id=traffic.FIRM_NAME, groups=retired_groups))
+    for round_id, change in ((3, 0), (4, size_change)):
+        sizes = np.array([100 + change, *[100] * 7])
+        history.add_upload(round_id, traffic.FIRM_NAME, 69 + round_id, is_acknowledged=False, sizes=sizes)
+
+
 def add_skip(history, failure_time):
     add_provider_calls(history, "a", "503", [(failure_time, failure_time)], decision={"skipped_models": ("a",)})
 
@@ -92,6 +110,7 @@ VALID_CHANGES = {
     "refusal": partial(add_call, call={"status": 402, "decision": None}, budget={"monthly_budget": _COST}),
     "refusal of a last call": partial(add_call, call=_REFUSED, budget={"monthly_budget": 1.9 * _COST}),
     "one more cell of feedback": partial(add_feedback_uploads, added_count=5),
+    "one group for another": partial(add_uploads_around_new_party, size_change=7, retired_groups=((4, 20),)),
     "erased client": add_erased_call,
     "upload before its erasure": partial(add_marked_upload, time=75),
 }

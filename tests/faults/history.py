@@ -211,6 +211,13 @@ class LedgerErasure(Event):
     firm_id: str
 
 
+class RetiredGroups(Event):
+    """The released groups that a firm's ledger has retired for good: (first ledger sequence without it, size)."""
+
+    firm_id: str
+    groups: tuple[tuple[int, int], ...]
+
+
 class ClientState(Event):
     """The digests of the uploads in a client's state directory, after its last run."""
 
@@ -403,7 +410,7 @@ class FirmNodeState(Event):
 
 EVENT_TYPE = Setup | Upload | RoundRead | TableRead | LatestVersionRead | ClientRun | LedgerReset | Fault
 EVENT_TYPE |= StoreRestore | Anomaly | ClientState | Feedback | NodeState | PoolChange | LedgerErasure | Completion
-EVENT_TYPE |= DiscardedStore
+EVENT_TYPE |= DiscardedStore | RetiredGroups
 EVENT_TYPE |= BlendChange | ModelBlock | NodeErasure | PermanentChange | FeedbackRefusal | ToolExchange
 EVENT_TYPE |= TokenProbe | ModelCall | ProviderCall | BudgetChange | LabelErasure | FirmNodeState
 

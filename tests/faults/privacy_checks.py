@@ -1,7 +1,7 @@
 """Checks of P5 on the bytes that real clients sent, acknowledged or not.
 
 In the workload's logs each query has one model and rows are only appended, so the totals of an upload count the
-queries that it covers. Only an erasure lowers them.
+queries that it covers. Only an erasure lowers them, or a new party, which retires groups that have no receipt.
 """
 
 import bisect
@@ -21,6 +21,7 @@ from tests.faults.history import (
     LedgerErasure,
     LedgerReset,
     ModelCall,
+    RetiredGroups,
     TableRead,
     Upload,
 )
@@ -61,16 +62,23 @@ def check_upload_differences_meet_the_floors(history):
 
     Where whole groups leave while others arrive, the totals may differ by any number and prove nothing. So they are
     compared within each period, and test_traced_uploads.py checks the sums' members across such changes.
+    A new party starts no period, so the groups that left within one are added back. Each must meet the floor itself.
     """
+    retired_groups_by_firm = {event.firm_id: event.groups for event in history.get_events(RetiredGroups)}
     resets_by_firm = group_by(history.get_events(LedgerReset), "firm_id")
     runs_by_firm = group_by(history.get_events(ClientRun), "firm_id")
     for firm_id, uploads in get_client_uploads(history).items():
         reset_times = sorted(reset.end_time for reset in resets_by_firm.get(firm_id, ()))
         max_sizes_by_ledger, sizes_by_period, counts_by_period = {}, {}, {}
+        retired_groups = retired_groups_by_firm.get(firm_id, ())
+        if small_sizes := [size for _, size in retired_groups if size < 20]:
+            yield f"the ledger of firm_id={firm_id} retired groups of {small_sizes} queries"
         for (upload, arrays), period in zip(uploads, _list_periods(history, firm_id, uploads), strict=True):
             ledger_index, size = bisect.bisect(reset_times, upload.send_time), int(arrays["sizes"].sum())
             max_sizes_by_ledger[ledger_index] = max(size, max_sizes_by_ledger.get(ledger_index, 0))
-            sizes_by_period.setdefault((ledger_index, period), set()).add(size)
+            sequence = json.loads(arrays["header"].tobytes())["ledger_sequence"]
+            retired_count = sum(count for end_sequence, count in retired_groups if end_sequence <= sequence)
+            sizes_by_period.setdefault((ledger_index, period), set()).add(size + retired_count)
             entries = np.frombuffer(bytes(arrays.get("period_sums", b"")), PERIOD_SUM_DTYPE)
             entries = entries[~is_in_totals(entries)]
             for model_index, count in enumerate(arrays["counts"].sum(axis=0)[:_BASE_MODEL_COUNT].tolist()):
