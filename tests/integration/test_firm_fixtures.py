@@ -1,7 +1,7 @@
-"""A stored firm opens: firm store versions 1 and 2 on SQLite and PostgreSQL, audit log versions 5 and 6, and blend 4.
+"""A stored firm opens: each firm store version on SQLite and PostgreSQL, audit log versions 5 and 6, and blend 4.
 
-Release 0.4.0 wrote firm-v1. After a deliberate change to the unreleased version, run
-`python -m tests.support.firm_fixtures`.
+Release 0.4.0 wrote firm-v1. firm-v2-early has version 2 without two columns that it gained later. After a change of the
+tables, raise STORE_VERSION and run `python -m tests.support.firm_fixtures`.
 """
 
 import importlib
@@ -36,7 +36,7 @@ from tests.support.routing import list_readable_ids
 KEPT_COUNT = (len(CLIENTS) - 1) * REQUEST_COUNT
 
 
-@pytest.fixture(params=["firm-v1", "firm-v2"])
+@pytest.fixture(params=["firm-v1", "firm-v2-early", "firm-v2"])
 def firm(store_url, tmp_path, request):
     directory = FIXTURE_DIRECTORY.with_name(request.param)
     facts = json.loads((directory / "facts.json").read_text())["shared" if store_url else "lone"]

@@ -1,7 +1,7 @@
-"""Writes tests/fixtures/firm-v2: what a real firm leaves in a data directory and in a shared store.
+"""Writes tests/fixtures/firm-vN: what a real firm leaves in a data directory and in a shared store of version N.
 
-Usage: python -m tests.support.firm_fixtures. It needs PostgreSQL. Run it only while these formats are unreleased;
-after a release, a change needs a new format version and another fixture.
+Usage: python -m tests.support.firm_fixtures. It needs PostgreSQL. It replaces no fixture, because a change of the
+tables needs a new STORE_VERSION.
 """
 
 import contextlib
@@ -18,6 +18,7 @@ import numpy as np
 
 from fedrouter.cluster.store.programs import find_postgres_directory
 from fedrouter.embedders import EmbedderSettings, create_embedder
+from fedrouter.firm_store.topic import STORE_VERSION
 from fedrouter.formats.credentials import load_credentials
 from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.usage import get_month
@@ -27,7 +28,7 @@ from tests.support.logs import create_question, serve_embeddings, write_config, 
 from tests.support.mock_upstream import reply_with_answer, run_mock_upstream
 from tests.support.postgres import run_postgres_server
 
-FIXTURE_DIRECTORY = Path(__file__).parents[1] / "fixtures/firm-v2"
+FIXTURE_DIRECTORY = Path(__file__).parents[1] / f"fixtures/firm-v{STORE_VERSION}"
 # The last one is erased. Each asks REQUEST_COUNT times, and grades each answer.
 CLIENTS, REQUEST_COUNT = ("Acme", "Acme; Gamma", "Beta"), 4
 _POOL = [ModelSpec("a", None, (), 1, 4), ModelSpec("b", None, (), 2, 8), ModelSpec("c")]
@@ -111,7 +112,7 @@ def remove_owner(info):
 
 
 def main():
-    FIXTURE_DIRECTORY.mkdir(exist_ok=True)
+    FIXTURE_DIRECTORY.mkdir()
     with contextlib.ExitStack() as stack:
         os.chmod(directory := Path(stack.enter_context(tempfile.TemporaryDirectory())), 0o755)
         services = stack.enter_context(serve_embeddings()), stack.enter_context(run_mock_upstream())

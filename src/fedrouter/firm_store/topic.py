@@ -19,8 +19,8 @@ ResultT = TypeVar("ResultT")
 STORE_TIME = cast(extract("epoch", func.now()), BigInteger)
 UpgradeStep = Callable[[Connection], None]
 
-# Raise it with any change to the tables of a released version. Release 0.4 writes version 1.
-STORE_VERSION = 2
+# Raise it with any change to the tables. Release 0.4 writes version 1, and version 2 has two layouts.
+STORE_VERSION = 3
 
 
 @dataclass(frozen=True, eq=False)
