@@ -1,4 +1,4 @@
-# Open: a seal under a slow clock hides that a price is late
+# A seal under a slow clock hides that a price is late
 
 **Found by** a review of the other clock faults. It is shown on the store, not on real processes.
 
@@ -7,7 +7,9 @@ without `ambiguous_price`, although the round's uploads may hold that price. It 
 
 **Cause.** The seal has only the wall clock's time.
 
-**Fix.** None yet. The uptime since the seal bounds its time from above, but also counts every outage as a slow clock, and would
-refuse correct prices. A second clock at the seal, such as the uploading clients', would decide it.
+**Fix.** The seal takes the time of [most routing nodes](coordinator-clocks.md#the-nodes-clocks) if that is over 5 minutes later. The uptime since the seal
+was rejected: it also counts every outage as a slow clock, and would refuse correct prices.
 
-**Test.** `test_late_price_is_refused_after_a_round_that_was_sealed_with_a_slow_clock`, expected to fail.
+**Cost.** One column, and one query for each seal and undated price.
+
+**Test.** `test_late_price_is_refused_after_a_round_that_was_sealed_with_a_slow_clock`, with three nodes of which one is wrong.

@@ -35,6 +35,23 @@ its own start, and at the first start since the boot, each advanced by `CLOCK_BO
 | The coordinator's clock steps, with or without a restart | The operator's time dates the price |
 | The operator's clock steps, or that of a machine that runs both | `ambiguous_time`; `--since` resolves it |
 | The coordinator boots with a wrong clock, which is or is not corrected later | `ambiguous_time`, until a restart under the right clock |
-| One machine runs both, and the coordinator starts while its clock is wrong | Not detected: every clock that the command could ask agrees. `test_price_is_not_misdated_by_one_machine_that_started_with_a_wrong_clock` is expected to fail |
+| One machine runs both, and the coordinator starts while its clock is wrong | `ambiguous_time`, by the nodes' clocks |
 
 The tolerance is 5 minutes, which is above a request's timeout and small against the rows of a round.
+
+## The nodes' clocks
+
+Two faults had no witness on the coordinator's machine: one that also runs `admin` and starts with a wrong clock, and a [seal under a slow clock](bug-slow-seal-hides-late-price.md).
+Every node already sends its time with each poll, at least once a minute, so the store now keeps it (`node_polls.node_time_ms`, revision 0005).
+
+| Option | Why not |
+|---|---|
+| The uploading clients' times | A round can be a day long, and there are none between rounds |
+| Keep the times in each worker's memory | The worker that seals, or gets the command, may have seen no poll |
+| The latest of all nodes' times | One fast clock among 400 would date every seal in the future |
+| **More than half of the nodes that polled in the last two minutes** | Chosen |
+
+A poll counts only if it is recent by both the wall clock and the uptime. The wall clock drops polls from before a downtime or a step forward, and the uptime drops those from before a step back.
+The nodes never date a price; they only refuse one. They move a seal only forward, which is the safe side: a backdated price then needs `--confirm`.
+
+With no polling node, a wrong clock and a right one give the coordinator the same bytes. The two tests had no node while they were expected to fail, and now have some.

@@ -110,7 +110,7 @@ class TableDistributor:
         self._table_suppliers: set[Caller] = set()
         self.waiting_poll_count = 0
 
-    async def poll_table(self, caller: Caller, poll: TablePoll) -> PollAnswer:
+    async def poll_table(self, caller: Caller, poll: TablePoll, node_time_ms: int | None = None) -> PollAnswer:
         """Take from the node what the store lacks, and only then give the node what it lacks."""
         if not 0 <= poll.wait_seconds < math.inf:
             raise InvalidInputError(f"wait_seconds={poll.wait_seconds}, expected 0 or more")
@@ -126,7 +126,7 @@ class TableDistributor:
         if served is not None and await self._needs_table(snapshot, served, node.has_table):
             self._table_suppliers.add(caller)
             return PollReply(needs_table=True)
-        self._record_poll(caller, poll, PROTOCOL_VERSION)
+        self._record_poll(caller, poll, PROTOCOL_VERSION, node_time_ms)
         latest = snapshot.latest_table
         if node.is_starting or served is None or (latest and latest.version > served.version):
             follower.check_caught_up()
@@ -294,11 +294,15 @@ class TableDistributor:
         if verified_changes and (change_count := self._store.run(recovery.adopt_changes, verified_changes, is_admin)):
             logger.error("restore_detected", extra={"evidence": f"a member returned {change_count} lost changes"})
 
-    def _record_poll(self, caller: Caller, poll: TablePoll | OutdatedPoll, protocol_version: int) -> None:
+    def _record_poll(
+        self, caller: Caller, poll: TablePoll | OutdatedPoll, protocol_version: int, node_time_ms: int | None = None
+    ) -> None:
         if len(self._pending_polls) < MAX_PENDING_POLL_COUNT:
             key = caller.name, poll.node_name, "" if poll.node is None else poll.node.node_id
             version = None if poll.served_table is None else poll.served_table.version
-            self._pending_polls[key] = NodePoll(*key, caller.token_digest, version, get_time_ms(), protocol_version)
+            self._pending_polls[key] = NodePoll(
+                *key, caller.token_digest, version, get_time_ms(), protocol_version, node_time_ms
+            )
 
     async def _renew_unconfirmed_table(self, snapshot: Snapshot) -> Snapshot:
         """A node and a store may both have been restored, so a starting node gets no version from before the start."""

@@ -2,7 +2,7 @@
 
 import random
 import time
-from contextlib import closing, suppress
+from contextlib import closing
 
 import pytest
 
@@ -13,7 +13,7 @@ from fedrouter.formats import admin_messages as api
 from fedrouter.formats.federation import get_time_ms
 from tests.faults.processes import create_trigger_environment
 from tests.support.cluster import wait_until
-from tests.support.coordinator import StoreDriver, run_coordinator
+from tests.support.coordinator import StoreDriver, poll_table, run_coordinator
 from tests.support.samples import create_table_data
 
 DAY_MS = 86_400_000
@@ -120,19 +120,57 @@ def test_running_coordinator_records_its_uptime(tmp_path, monkeypatch):
         assert driver.run(federation.read_snapshot, None).state.uptime_ms < 1000 * (time.monotonic() - start_time)
 
 
-@pytest.mark.xfail(strict=True, reason="every clock that the command can ask agrees")
-def test_price_is_not_misdated_by_one_machine_that_started_with_a_wrong_clock(tmp_path, set_clock_offset, monkeypatch):
-    set_clock_offset(2 * DAY_MS)
-    monkeypatch.setattr("fedrouter.http.transport.get_time_ms", lambda: get_time_ms() + 2 * DAY_MS)
-    with run_coordinator(tmp_path / "coordinator") as coordinator, suppress(ConflictError):
-        check_price_is_dated_now(coordinator.admin, 0.5)
+@pytest.mark.parametrize("offset_ms", [2 * DAY_MS, -2 * DAY_MS])
+def test_price_is_not_misdated_by_one_machine_that_started_with_a_wrong_clock(
+    tmp_path, set_clock_offset, monkeypatch, offset_ms
+):
+    set_clock_offset(offset_ms)
+    with run_coordinator(tmp_path / "coordinator") as coordinator:
+        admin = coordinator.admin
+        poll_table(admin.add_node("edge"))
+        wait_until(admin.list_nodes)
+        monkeypatch.setattr("fedrouter.http.transport.get_time_ms", lambda: get_time_ms() + offset_ms)
+        with pytest.raises(ConflictError, match=r"most routing nodes.*--since") as error:
+            admin.set_model_price("a", 0.5)
+        assert (error.value.code, admin.list_models()[0].price_factor) == ("ambiguous_time", 1)
+        start_ms = get_time_ms() - 3 * DAY_MS
+        assert admin.set_model_price("a", 0.5, start_ms).models[0].price_changes[-1].effective_time_ms == start_ms
 
 
-@pytest.mark.xfail(strict=True, reason="the seal has only the wall clock's time")
-def test_late_price_is_refused_after_a_round_that_was_sealed_with_a_slow_clock(driver):
+def record_node_clocks(driver, *offsets_ms):
+    polls = [
+        nodes.NodePoll("x", "node", str(index), "digest", None, driver.now_ms, node_time_ms=driver.now_ms + offset_ms)
+        for index, offset_ms in enumerate(offsets_ms)
+    ]
+    driver.run(nodes.record_polls, polls)
+
+
+@pytest.mark.parametrize("has_polled_since", [False, True])
+def test_late_price_is_refused_after_a_round_that_was_sealed_with_a_slow_clock(driver, has_polled_since):
     driver.add_firms(x=100)
+    record_node_clocks(driver, 0, 0, -DAY_MS)
     driver.now_ms -= 2 * DAY_MS
+    if has_polled_since:
+        record_node_clocks(driver, 2 * DAY_MS, 2 * DAY_MS, 0)
     driver.publish_round()
     driver.now_ms += 2 * DAY_MS
     with pytest.raises(ConflictError, match="may already hold this price"):
         driver.run(price_review.set_price, api.NewPrice("a", 0.5, driver.now_ms - DAY_MS))
+
+
+@pytest.mark.parametrize("offsets_ms", [(DAY_MS, 0, -DAY_MS), (DAY_MS, 0), (-DAY_MS, 0), (200_000,)])
+def test_wrong_clocks_of_at_most_half_of_the_nodes_change_no_seal_or_price(driver, offsets_ms):
+    driver.add_firms(x=100)
+    record_node_clocks(driver, *offsets_ms)
+    assert driver.get_round(driver.publish_round().round_id).sealed_ms == driver.now_ms
+    change = driver.run(price_review.set_price, api.NewPrice("a", 0.5)).models[0].price_changes[-1]
+    assert change.effective_time_ms == driver.now_ms
+
+
+@pytest.mark.parametrize(("offset_ms", "uptime_ms"), [(2 * DAY_MS, 0), (-2 * DAY_MS, 0), (-2 * DAY_MS, 3_600_000)])
+def test_polls_from_before_a_corrected_clock_refuse_no_price(driver, offset_ms, uptime_ms):
+    driver.add_firms(x=100)
+    record_node_clocks(driver, offset_ms)
+    driver.now_ms += offset_ms
+    driver.advance_time(uptime_ms)
+    assert driver.run(price_review.set_price, api.NewPrice("a", 0.5)).models[0].price_factor == 0.5

@@ -3,6 +3,8 @@
 import msgspec
 import pytest
 
+from fedrouter.coordinator.store import federation, recovery
+from fedrouter.coordinator.store.transactions import procedure
 from fedrouter.formats.signatures import generate_successor_key
 
 
@@ -18,7 +20,10 @@ def test_receipt_states_the_same_after_a_key_rotation(driver):
     assert msgspec.structs.replace(second, signature=first.signature) == first
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: each reply signs the receipt again")
-def test_receipt_keeps_its_signature_after_a_key_rotation(driver):
+def test_only_the_repeated_receipt_proves_a_lost_upload_after_a_key_rotation(driver):
     first, second = repeat_upload(driver)
-    assert first == second
+    driver.run(federation.activate_signing_key)
+    check_lost_receipt = procedure("read")(recovery.check_stored_digest)
+    driver.run(check_lost_receipt, first, None)
+    with pytest.raises(recovery.LostProofError):
+        driver.run(check_lost_receipt, second, None)

@@ -347,6 +347,7 @@ def revert_to_revision_0003(transaction):
     for statement in (
         "ALTER TABLE participants DROP COLUMN token_digest",
         "ALTER TABLE node_polls DROP COLUMN poll_uptime_ms",
+        "ALTER TABLE node_polls DROP COLUMN node_time_ms",
         "ALTER TABLE rounds DROP COLUMN finished_uptime_ms",
         "DROP TABLE round_actions",
         "UPDATE alembic_version SET version_num = '0003'",

@@ -17,6 +17,7 @@ from fedrouter.coordinator.api.requests import (
     decode_message,
     get_path_integer,
     get_protocol_version,
+    get_sender_time_ms,
     parse_url_integer,
     read_body,
 )
@@ -190,7 +191,7 @@ class MemberApi:
     async def poll_table(self, request: Request, caller: Caller) -> Response:
         """Wait for a table that is newer than the one the node serves."""
         poll = decode_message(await read_body(request, _MAX_POLL_SIZE, self._body_timeout_seconds), TablePoll)
-        answer = await self._distributor.poll_table(caller, poll)
+        answer = await self._distributor.poll_table(caller, poll, get_sender_time_ms(request))
         if answer is None:
             return Response(status_code=204)
         if isinstance(answer, PollReply):

@@ -31,12 +31,14 @@ RefusalTimes = Mapping[tuple[str, str], int]
 # SQLite and PostgreSQL share this syntax, for which SQLAlchemy has only dialect-specific constructs.
 _UPSERT_NODE = text(
     "INSERT INTO node_polls "
-    "(member_name, node_name, node_id, token_digest, table_version, last_poll_ms, protocol_version, poll_uptime_ms) "
+    "(member_name, node_name, node_id, token_digest, table_version, last_poll_ms, protocol_version, poll_uptime_ms, "
+    "node_time_ms) "
     "VALUES (:member_name, :node_name, :node_id, :token_digest, :table_version, :last_poll_ms, :protocol_version, "
-    ":uptime_ms) "
+    ":uptime_ms, :node_time_ms) "
     "ON CONFLICT (member_name, node_name, node_id) DO UPDATE SET token_digest = excluded.token_digest, "
     "table_version = excluded.table_version, last_poll_ms = excluded.last_poll_ms, "
-    "protocol_version = excluded.protocol_version, poll_uptime_ms = excluded.poll_uptime_ms "
+    "protocol_version = excluded.protocol_version, poll_uptime_ms = excluded.poll_uptime_ms, "
+    "node_time_ms = excluded.node_time_ms "
     "WHERE node_polls.last_poll_ms <= excluded.last_poll_ms OR node_polls.last_poll_ms > :max_poll_ms"
 )
 
@@ -49,6 +51,7 @@ class NodePoll(NamedTuple):
     table_version: int | None
     last_poll_ms: int
     protocol_version: int = PROTOCOL_VERSION
+    node_time_ms: int | None = None
 
 
 @procedure("shared")
@@ -78,7 +81,7 @@ def record_clients(transaction: Transaction, protocol_versions: Mapping[str, int
 
 def _attribute_refusals(transaction: Transaction, times_ms: RefusalTimes) -> list[NodePoll]:
     return [
-        poll._replace(last_poll_ms=time_ms)
+        poll._replace(last_poll_ms=time_ms, node_time_ms=None)
         for poll in _select_polls(transaction, nodes.c.token_digest.in_({digest for digest, _ in times_ms}))
         if (time_ms := times_ms.get((poll.token_digest, poll.node_id)))
     ]

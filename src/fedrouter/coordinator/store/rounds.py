@@ -8,6 +8,7 @@ from sqlalchemy import BigInteger, Row, bindparam, case, exists, func, insert, l
 from fedrouter.coordinator.model_report import list_changed_models
 from fedrouter.coordinator.rounds import rules as round_logic
 from fedrouter.coordinator.rounds.rules import RoundAction, RoundAge, RoundProgress
+from fedrouter.coordinator.store.node_clocks import find_latest_time_ms
 from fedrouter.coordinator.store.round_actions import record_action
 from fedrouter.coordinator.store.schema import former_tokens, members, participants, rounds, routing_tables
 from fedrouter.coordinator.store.transactions import LONG_TIMEOUT_SECONDS, Transaction, encode_json, procedure
@@ -101,7 +102,8 @@ def change_state(transaction: Transaction, row: RoundRow, new_state: RoundState,
         if row.state == "held":
             changes["is_discarded"] = True
     elif row.state == "open":
-        changes["sealed_ms"] = transaction.now_ms
+        # A seal that is dated too early would hide that a price was entered after it.
+        changes["sealed_ms"] = find_latest_time_ms(transaction)
     transaction.execute(update(rounds).where(rounds.c.round_id == row.round_id).values(state=new_state, **changes))
 
 

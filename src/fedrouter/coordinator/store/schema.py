@@ -4,7 +4,7 @@ from sqlalchemy import BigInteger, Boolean, Column, Index, Integer, LargeBinary,
 
 from fedrouter.database.interface import define_barrier_table
 
-REVISION = "0004"
+REVISION = "0005"
 
 metadata = MetaData()
 
@@ -149,6 +149,7 @@ nodes = Table(
     Column("last_poll_ms", BigInteger, nullable=False),
     Column("protocol_version", Integer, nullable=False),
     Column("poll_uptime_ms", BigInteger, nullable=False, server_default="0"),
+    Column("node_time_ms", BigInteger),  # The node's own clock at `last_poll_ms`.
 )
 
 # The JSON of each node's Blocks, if it has any. For a replaced token, `member_name` is its digest.

@@ -19,6 +19,7 @@ from fedrouter.coordinator.late_prices import (
 from fedrouter.coordinator.prices import change_price, compute_ratio_range, list_price_corrections
 from fedrouter.coordinator.store.change_log import IS_PUBLIC, log_commands, read_changes
 from fedrouter.coordinator.store.members import list_removed_firms
+from fedrouter.coordinator.store.node_clocks import confirm_time
 from fedrouter.coordinator.store.origins import find_first_version, find_version_after, insert_origin, read_origin
 from fedrouter.coordinator.store.rounds import (
     RoundRow,
@@ -367,7 +368,7 @@ def _change_price(transaction: Transaction, model: ModelSpec, request: NewPrice)
         now_ms = transaction.now_ms + max(0, transaction.clock_offsets.operator_ms)
     else:
         if change_price(model, request, transaction.now_ms).price_changes != model.price_changes:
-            transaction.confirm_time()
+            confirm_time(transaction)
         now_ms = transaction.now_ms
     (new_model,) = parse_model_pool([change_price(model, request, now_ms)])
     return new_model

@@ -56,9 +56,8 @@ class Transaction:
         self.request_digest = ""
         self.clock_offsets = ClockOffsets()
 
-    def confirm_time(self) -> None:
-        """Correct `now_ms` if the other clocks agree that it is wrong. Raise ConflictError if the time is uncertain."""
-        self.now_ms += self.clock_offsets.find_correction_ms()
+    def correct_time(self, correction_ms: int) -> None:
+        self.now_ms += correction_ms
         self.clock_offsets = ClockOffsets()
 
     @cached_property
