@@ -1,9 +1,10 @@
 """Counts the generated histories in which a log without `row_identity` releases a rewritten copy of a row.
 
-    python -m benchmarks.client.copies [--histories 2000] [--first-seed 0] [--output FILE]
+    python -m benchmarks.client.copies [--histories 2000] [--first-seed 0] [--append-only] [--output FILE]
 
 Each history has two passes. In the second, some rows return with another text or vector, beside or in place of their
 originals, among new rows. No hold is answered. FILE lists the seeds that leak, so that two versions can be compared.
+With --append-only, the firm wrongly states that the log has no copies, so only the checks of that statement remain.
 """
 
 import argparse
@@ -69,7 +70,7 @@ def create_rows(rng, row_count, start_ms, options):
     return rows
 
 
-def run_history(seed):
+def run_history(seed, append_only=False):
     """Return the history's options, whether a copy was released, and the number of held new rows."""
     rng = np.random.default_rng(seed)
     options = {name: values[rng.integers(len(values))] for name, values in OPTIONS.items()}
@@ -86,7 +87,7 @@ def run_history(seed):
     arguments = {"firm_id": "firm", "models": ["a", "b"], "embedding_space": EmbeddingSpace(dimension=DIMENSION)}
     for log in (rows, np.concatenate([kept_rows, copies, new_rows])):
         with suppress(InvalidLogError):
-            settings = ReleaseSettings(thread_count=1, max_centroid_count=2)
+            settings = ReleaseSettings(thread_count=1, max_centroid_count=2, append_only=append_only)
             summarize_with_ledger(ledger, Log(log, options["content"] == "text"), settings=settings, **arguments)
     labels, is_withheld = ledger.clients_and_matters.values, ledger.queries.values["withhold_reasons"] > 0
     is_copy = np.isin(labels["hash"], copies["identity"]) & (labels["query"] >= len(rows))
@@ -98,10 +99,11 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--histories", type=int, default=2000)
     parser.add_argument("--first-seed", type=int, default=0)
+    parser.add_argument("--append-only", action="store_true")
     parser.add_argument("--output", type=Path)
     arguments = parser.parse_args()
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.histories)
-    results = {seed: run_history(seed) for seed in seeds}
+    results = {seed: run_history(seed, arguments.append_only) for seed in seeds}
     leaks = {seed: options for seed, (options, has_leak, _) in results.items() if has_leak}
     print(f"{len(leaks)} of {len(results)} histories release a copy")
     print(f"{sum(count > 0 for *_, count in results.values())} hold a new row")

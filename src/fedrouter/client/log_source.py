@@ -1,5 +1,6 @@
 """Validated evaluation rows, as log readers produce them and the summarizer consumes them."""
 
+import os
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple, Protocol, runtime_checkable
@@ -128,6 +129,10 @@ class DescribedLogSource(LogSource, Protocol):
         """Return the column that the firm has declared to identify each row."""
         ...
 
+    def get_append_only(self) -> bool | None:
+        """Return the firm's statement that no row is added again in a rewritten form, or None without one."""
+        ...
+
     def get_excluded_hashes(self) -> Sequence[int]:
         """Return the hashes of the excluded clients and matters. `read_batches` omits their rows."""
         ...
@@ -200,6 +205,16 @@ class FileLogSource(LogSource, Protocol):
 
 def get_row_identity(source: LogSource, settings: ReleaseSettings) -> RowIdentity | None:
     return settings.row_identity or (source.get_row_identity() if isinstance(source, DescribedLogSource) else None)
+
+
+def is_append_only(source: LogSource, settings: ReleaseSettings) -> bool:
+    statements = settings.append_only, source.get_append_only() if isinstance(source, DescribedLogSource) else None
+    return next((value for value in statements if value is not None), os.environ.get("FEDROUTER_APPEND_ONLY") == "1")
+
+
+def is_declared(source: LogSource, settings: ReleaseSettings) -> bool:
+    """Return whether the firm has stated `row_identity` or `append_only`. Otherwise, any added row may be a copy."""
+    return bool(get_row_identity(source, settings)) or is_append_only(source, settings)
 
 
 def set_model_pool(source: LogSource, pool: Sequence[ModelSpec]) -> None:

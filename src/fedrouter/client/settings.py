@@ -34,6 +34,10 @@ class ReleaseSettings:
 
     `row_identity` states that this column identifies each row and is never rewritten. It overrides the log config.
 
+    `append_only` states that no row is ever added again in a rewritten form. It overrides the log config, which
+    overrides FEDROUTER_APPEND_ONLY=1. Without either statement, the rows added after the first release are held. See
+    journal/append-only-logs.md.
+
     `thread_count` defaults to OMP_NUM_THREADS, or else to the available CPUs, at most 8. It does not affect results.
     """
 
@@ -45,6 +49,7 @@ class ReleaseSettings:
     expired_round_count: int | None = None
     accepted_embedding_space: str | None = None
     row_identity: RowIdentity | None = None
+    append_only: bool | None = None
     thread_count: int | None = None
     report_progress: ProgressCallback | None = None
 

@@ -584,8 +584,8 @@ def test_one_rounded_copy_beside_its_original_is_withheld_only_if_it_keeps_its_k
         assert count_released_queries(ledger, 300) == expected_count
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only rows that resemble earlier ones are held")
-def test_few_redacted_copies_with_rounded_costs_and_new_ids_beside_an_undeclared_log_are_withheld():
+def test_few_redacted_copies_with_rounded_costs_and_new_ids_beside_an_undeclared_log_are_withheld(monkeypatch):
+    monkeypatch.delenv("FEDROUTER_APPEND_ONLY")
     summarize_rows(rows := ROWS.replace_columns(quality=np.rint(ROWS.quality)), ledger := Ledger())
     copies = redact_rows(rows[200:203]).replace_columns(cost=rows.cost[200:203].round(3), query_id=["a", "b", "c"])
     summarize_rows(rows + copies, ledger)

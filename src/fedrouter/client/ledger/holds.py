@@ -17,13 +17,18 @@ from fedrouter.client.ledger.state import (
     LedgerHeader,
     WithholdReason,
 )
-from fedrouter.client.settings import RowIdentity
+from fedrouter.client.log_source import LogSource, get_row_identity, is_declared
+from fedrouter.client.settings import ReleaseSettings, RowIdentity
 from fedrouter.errors import ConflictError, NotFoundError
 from fedrouter.formats.federation import get_time_ms
 from fedrouter.numerics.arrays import Array
 
 # These holds are about single rows, and not about those that have left the log.
-_SIMILARITY_CAUSES = "near_copies", "similar_rows"
+_SINGLE_ROW_CAUSES = "undeclared", "near_copies", "similar_rows"
+DECLARATION_ADVICE = (
+    "If no row is ever added to the log again in a rewritten form, set append_only = true in the log config, or "
+    "FEDROUTER_APPEND_ONLY=1. If rewritten rows keep their query_id or timestamp, set row_identity"
+)
 
 
 class LedgerSizes(NamedTuple):
@@ -43,13 +48,16 @@ def hold_new_queries(ledger: Ledger, sizes: LedgerSizes) -> bool:
     """Hold the doubtful queries of a pass. Return whether the log must be read again, to group the others."""
     if sizes.query_count in (0, ledger.queries.count):
         return False
-    queries = ledger.evaluations.values["query"]
-    is_withheld = ledger.queries.values["withhold_reasons"] > 0
-    for cause, indices in find_suspected_duplicates(ledger, queries >= sizes.query_count).items():
+    _hold_suspected_duplicates(ledger, ledger.evaluations.values["query"] >= sizes.query_count)
+    return _dissolve_groups(ledger, sizes.group_count)
+
+
+def _hold_suspected_duplicates(ledger: Ledger, is_new: Array) -> None:
+    queries, is_withheld = ledger.evaluations.values["query"], ledger.queries.values["withhold_reasons"] > 0
+    for cause, indices in find_suspected_duplicates(ledger, is_new).items():
         if len(indices := indices[~is_withheld[queries[indices]]]):
             is_withheld[queries[indices]] = True
             hold_queries(ledger, queries[indices], cause)
-    return _dissolve_groups(ledger, sizes.group_count)
 
 
 def hold_queries(ledger: Ledger, query_indices: Array, cause: HoldCause) -> None:
@@ -70,7 +78,7 @@ def extend_step_hold(ledger: Ledger) -> None:
 def hold_evaluations(ledger: Ledger, indices: Array, cause: HoldCause) -> None:
     if not len(indices):
         return
-    if cause not in _SIMILARITY_CAUSES:
+    if cause not in _SINGLE_ROW_CAUSES:
         ledger.require_all_records("rows are held")
     evaluations, holds = ledger.evaluations.values, ledger.header.holds
     # The steps of a first log share their holds, so that the firm answers once.
@@ -87,10 +95,14 @@ def describe_pending_holds(header: LedgerHeader) -> str:
     """Return what the firm must do, or an empty string."""
     if not (count := sum(hold.evaluation_count for hold in header.holds if hold.resolution is None)):
         return ""
-    return (
-        f"{count} evaluations are held, because they may be copies of other rows; see "
-        "`fedrouter client holds list`" + ("" if header.row_identity else ", or set row_identity in the log config")
-    )
+    text = f"{count} evaluations are held, because they may be copies of other rows; see `fedrouter client holds list`"
+    if _list_undeclared_holds(header):
+        return f"{text}. {DECLARATION_ADVICE}"
+    return text + ("" if header.row_identity else ", or set row_identity in the log config")
+
+
+def _list_undeclared_holds(header: LedgerHeader) -> list[Hold]:
+    return [hold for hold in header.holds if hold.cause == "undeclared" and hold.resolution is None]
 
 
 def resolve_hold(ledger: Ledger, hold_id: int, resolution: HoldResolution) -> Hold:
@@ -104,7 +116,7 @@ def resolve_hold(ledger: Ledger, hold_id: int, resolution: HoldResolution) -> Ho
     if hold.resolution == "new":
         raise ConflictError(f"hold_id={hold_id} has resolution='new', so its rows may be uploaded; use `client erase`")
     hold.resolution = resolution
-    if hold.cause not in _SIMILARITY_CAUSES:
+    if hold.cause not in _SINGLE_ROW_CAUSES:
         evaluations["label_kinds"][count_current_rows(ledger) == 0] |= DELETED_BIT
     indices = np.flatnonzero(evaluations["hold_id"] == hold_id)
     if resolution == "new":
@@ -117,8 +129,22 @@ def resolve_hold(ledger: Ledger, hold_id: int, resolution: HoldResolution) -> Ho
     return hold
 
 
-def declare_row_identity(ledger: Ledger, row_identity: RowIdentity | None) -> None:
-    """Record the firm's declaration before a pass. A new one releases the held rows that it proves new."""
+def apply_declarations(ledger: Ledger, source: LogSource, settings: ReleaseSettings) -> None:
+    """Call this before a pass. Rows that have waited for a declaration are then checked as if they had just arrived."""
+    _declare_row_identity(ledger, get_row_identity(source, settings))
+    if not (is_declared(source, settings) and (holds := _list_undeclared_holds(ledger.header))):
+        return
+    ledger.require_all_records("held rows are declared")
+    evaluations = ledger.evaluations.values
+    indices = np.flatnonzero(np.isin(evaluations["hold_id"], [hold.hold_id for hold in holds]))
+    _release_evaluations(ledger, indices)
+    for hold in holds:
+        hold.resolution = "new"
+    _hold_suspected_duplicates(ledger, np.isin(evaluations["query"], evaluations["query"][indices]))
+
+
+def _declare_row_identity(ledger: Ledger, row_identity: RowIdentity | None) -> None:
+    """Record the firm's declaration. A new one releases the held rows that it proves new."""
     header, evaluations = ledger.header, ledger.evaluations.values
     if header.row_identity == row_identity:
         return
@@ -137,7 +163,7 @@ def declare_row_identity(ledger: Ledger, row_identity: RowIdentity | None) -> No
         if hold.cause == "near_copies" and row_identity != "timestamp":
             hold.resolution = "new"
             _release_evaluations(ledger, np.flatnonzero(evaluations["hold_id"] == hold.hold_id))
-        elif hold.cause not in ("near_copies", "replaced_model"):
+        elif hold.cause not in ("undeclared", "near_copies", "replaced_model"):
             indices = np.flatnonzero(evaluations["hold_id"] == hold.hold_id)
             is_later_hold = evaluations["hold_id"] >= hold.hold_id
             doubtful = np.concatenate([indices[:0], *find_suspected_duplicates(ledger, is_later_hold).values()])

@@ -31,7 +31,7 @@ from fedrouter.formats.federation import get_time_ms
 from fedrouter.formats.identifiers import Identifier
 from fedrouter.numerics.arrays import Array
 
-LEDGER_FORMAT_VERSION = 7
+LEDGER_FORMAT_VERSION = 8
 # Up to version 6, a cell had one span and one price factor for all its members.
 _CELL_FIELDS = [*CELL_DTYPE.descr[:12], ("span_ms", "<2i8"), ("price_factor", "<f8"), *CELL_DTYPE.descr[12:]]
 # Array name -> its current dtype, its earlier fields, and the number of those by format version.
@@ -77,7 +77,8 @@ def create_empty_ledger(header: LedgerHeader, format_version: int) -> Ledger:
 
 
 def upgrade_ledger(ledger: Ledger, format_version: int) -> None:
-    if format_version == LEDGER_FORMAT_VERSION:
+    # Version 8 has only added the hold cause "undeclared".
+    if format_version >= 7:
         return
     old_cells = ledger.cells.values
     for name, (dtype, *_) in _RECORD_TYPES.items():

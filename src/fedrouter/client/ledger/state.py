@@ -138,8 +138,9 @@ class WithholdReason(IntFlag):
 
 ReleaseKind = Literal["upload", "summary", "erasure", "reset", "resolution"]
 HoldCause = Literal[
-    "repeated_values", "reused_key", "departed_rows", "replaced_model", "near_copies", "similar_rows", "before_upgrade"
-]
+    "undeclared", "repeated_values", "reused_key", "departed_rows", "replaced_model", "near_copies", "similar_rows",
+    "before_upgrade",
+]  # fmt: skip
 HoldResolution = Literal["new", "rewritten"]
 
 

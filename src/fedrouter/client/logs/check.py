@@ -11,10 +11,10 @@ from numpy.typing import NDArray
 
 from fedrouter.client.identity.repeated_values import is_sorted
 from fedrouter.client.ledger.groups import MAX_MEMBER_COSINE
-from fedrouter.client.ledger.holds import describe_pending_holds
+from fedrouter.client.ledger.holds import DECLARATION_ADVICE, describe_pending_holds
 from fedrouter.client.ledger.registration import find_present_queries
-from fedrouter.client.ledger.state import Ledger
-from fedrouter.client.log_source import LogBatch, get_row_identity
+from fedrouter.client.ledger.state import Ledger, is_feedback_only
+from fedrouter.client.log_source import LogBatch, get_row_identity, is_declared
 from fedrouter.client.logs.model_names import ModelResolver
 from fedrouter.client.logs.report import LogReport, Problem, ProblemSummary, select_printable_names
 from fedrouter.client.logs.row_keys import RowKeyCheck
@@ -114,6 +114,8 @@ def check_log(
         errors.append("the embedder returns nearly the same vector for two unrelated test sentences")
     identity, notes = get_row_identity(log, settings), [describe_pending_holds(ledger.header)]
     suggestion, rows = None if identity else trial.key_check.suggest_row_identity(), ledger.evaluations.values
+    if not is_declared(log, settings) and not is_feedback_only(rows).all():
+        notes.append(f"rows that are added after the first upload will be held. {DECLARATION_ADVICE}")
     if not (identity or suggestion) and (is_sorted(rows["logged_quality"]) or is_sorted(rows["logged_cost"])):
         notes.append("the log is sorted by score or cost and has no keys, so later rows will be held; set row_identity")
     return CheckResult(
@@ -196,7 +198,7 @@ class _TrialSource:
         self.detect_embedding_space, self.read_in_two_spaces = log.detect_embedding_space, log.read_in_two_spaces
         self.get_excluded_hashes, self.get_exclusion_kinds = log.get_excluded_hashes, log.get_exclusion_kinds
         self.read_excluded_queries, self.get_row_identity = log.read_excluded_queries, log.get_row_identity
-        self.get_paid_shares = log.get_paid_shares
+        self.get_paid_shares, self.get_append_only = log.get_paid_shares, log.get_append_only
 
     @property
     def report(self) -> LogReport:

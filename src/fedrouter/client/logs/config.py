@@ -81,6 +81,7 @@ class LogConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only
     preset: Literal["litellm", "langfuse"] | None = None
     embedding_space: Name | None = None
     row_identity: RowIdentity | None = None
+    append_only: bool | None = None
     score_range: tuple[float, float] = (0.0, 1.0)
     placeholder_scores: tuple[float, ...] = ()
     trusts_scores: bool = False

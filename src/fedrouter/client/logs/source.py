@@ -333,6 +333,9 @@ class FileLog:
     def get_row_identity(self) -> RowIdentity | None:
         return self.config.row_identity
 
+    def get_append_only(self) -> bool | None:
+        return self.config.append_only
+
     def get_excluded_hashes(self) -> list[int]:
         return self.config.exclude.list_hashes()
 

@@ -1,6 +1,7 @@
 """One streaming pass over a log: identifies each row's query, and clusters and groups the new ones."""
 
 import gc
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from concurrent.futures import Executor, ThreadPoolExecutor
 from contextlib import closing, contextmanager
@@ -27,8 +28,8 @@ from fedrouter.client.ledger.registration import (
     register_rows,
     select_candidates,
 )
-from fedrouter.client.ledger.state import NO_INDEX, GrowableArray, Ledger, WithholdReason, compress_records
-from fedrouter.client.log_source import FileLogSource, LogSource
+from fedrouter.client.ledger.state import NO_INDEX, GrowableArray, HoldCause, Ledger, WithholdReason, compress_records
+from fedrouter.client.log_source import FileLogSource, LogSource, is_declared
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.client.summarize.clusters import ClusterSet, create_proposal
 from fedrouter.client.summarize.predictions import Predictor
@@ -120,8 +121,9 @@ def _ingest_changed_segments(
     ):
         fit_executor = executor if thread_count > 1 else None
         ingestion = _Ingestion(
-            ledger, settings, now_ms, period, expected_row_count, fit_executor, predictor, withhold_queries
-        )
+            ledger, settings, now_ms, period, expected_row_count, fit_executor, predictor, withhold_queries,
+            holds_logged_rows=bool(ledger.header.releases) and not is_declared(source, settings),
+        )  # fmt: skip
         windows = ingestion.set_origin(log_read.windows)
         with closing(map_ordered_tasks(ingestion.add_window, windows, len(_SECTIONS), thread_count)) as row_counts:
             for window_index, row_count in enumerate(row_counts):
@@ -179,8 +181,9 @@ class _Ingestion:
         executor: Executor | None,
         predictor: Predictor | None,
         withhold_queries: bool,
+        holds_logged_rows: bool,
     ) -> None:
-        self._ledger, self._now_ms = ledger, now_ms
+        self._ledger, self._now_ms, self._holds_logged_rows = ledger, now_ms, holds_logged_rows
         self._withhold_queries, self._executor = withhold_queries, executor
         self._predictor, self._period = predictor, period
         min_time_seconds = settings.get_min_time_ms(now_ms) // 1000
@@ -193,7 +196,7 @@ class _Ingestion:
         self._groups = GroupCutter(ledger, settings.min_centroid_size, min_time_seconds)
         self._repeated_queries: list[Array] = []
         self._erased_queries: list[Array] = []
-        self._doubtful_queries = [np.empty(0, np.int32)]
+        self._doubtful_queries = defaultdict[HoldCause, list[Array]](list)
         # The time of the newest row that this pass has read of each known query, or 0.
         self._newest_times_seconds = np.zeros(ledger.queries.count, np.uint32)
         self._erased_set = erased_set = ErasedSet(ledger.header.erasures)
@@ -265,10 +268,15 @@ class _Ingestion:
             ledger.withhold_queries(erased_queries, WithholdReason.ERASED)
             self._erased_queries.append(erased_queries)
         ledger.withhold_queries(self._copies.find_copies(query_indices[is_new]), WithholdReason.DUPLICATE)
-        doubtful = query_indices[is_doubtful]
-        self._doubtful_queries.append(doubtful := doubtful[ledger.queries.values["withhold_reasons"][doubtful] == 0])
-        ledger.withhold_queries(doubtful, WithholdReason.SUSPECTED_DUPLICATE)
+        self._withhold_doubtful_queries(query_indices[is_doubtful], "similar_rows")
+        if self._holds_logged_rows:
+            self._withhold_doubtful_queries(query_indices[is_new & ~window.is_feedback], "undeclared")
         return select_candidates(ledger, query_indices, is_new, has_own_vector, self._has_no_cluster)
+
+    def _withhold_doubtful_queries(self, query_indices: Array, cause: HoldCause) -> None:
+        if len(query_indices := query_indices[self._ledger.queries.values["withhold_reasons"][query_indices] == 0]):
+            self._doubtful_queries[cause].append(query_indices)
+            self._ledger.withhold_queries(query_indices, WithholdReason.SUSPECTED_DUPLICATE)
 
     def finish_pass(self) -> bool:
         """Return whether the unchanged segments must be read too."""
@@ -278,8 +286,8 @@ class _Ingestion:
         # Its table is the largest array that the rest of the pass does not need.
         del self._identifier, self._copies
         self._update_query_times()
-        if len(doubtful_queries := np.concatenate(self._doubtful_queries)):
-            hold_queries(ledger, doubtful_queries, "similar_rows")
+        for cause, parts in self._doubtful_queries.items():
+            hold_queries(ledger, np.concatenate(parts), cause)
         if ledger.is_later_step:
             extend_step_hold(ledger)
         if self._erased_queries:

@@ -18,12 +18,12 @@ from fedrouter.client.identity.missing_queries import MissingQueries
 from fedrouter.client.identity.row_identifier import create_declared_index, key_text_digests, select_declared_keys
 from fedrouter.client.ledger.discarded_rows import NO_PERIODS, Periods, assign_periods
 from fedrouter.client.ledger.groups import compute_group_mean
-from fedrouter.client.ledger.holds import declare_row_identity, get_ledger_sizes, hold_new_queries
+from fedrouter.client.ledger.holds import apply_declarations, get_ledger_sizes, hold_new_queries
 from fedrouter.client.ledger.registration import find_present_queries
 from fedrouter.client.ledger.renamed_models import move_renamed_cells
 from fedrouter.client.ledger.retirement import withdraw_queries
 from fedrouter.client.ledger.state import FIXED_POINT_SCALE, NO_INDEX, EarlierSpace, Ledger, WithholdReason
-from fedrouter.client.log_source import UNKNOWN_TIMESTAMP, DescribedLogSource, LogBatch, LogSource, get_row_identity
+from fedrouter.client.log_source import UNKNOWN_TIMESTAMP, DescribedLogSource, LogBatch, LogSource
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.client.summarize.ingestion import ingest_log
 from fedrouter.client.summarize.segments import register_free_models
@@ -54,7 +54,7 @@ def follow_embedding_space(
     if ledger.header.embedding_space not in (None, space):
         ledger.require_all_records("the embedding space has changed")
         register_free_models(ledger.header, source, pool)
-        declare_row_identity(ledger, get_row_identity(source, settings))
+        apply_declarations(ledger, source, settings)
         _convert_ledger(ledger, source, pool, space, settings, periods)
     if isinstance(source, DescribedLogSource) and source.embedder_spec:
         ledger.header.embedder = source.embedder_spec

@@ -36,7 +36,7 @@ from fedrouter.client.ledger.discarded_rows import (
 from fedrouter.client.ledger.floor_increase import merge_released_sums, merge_small_sums
 from fedrouter.client.ledger.groups import GroupCutter, count_grouped_queries
 from fedrouter.client.ledger.holds import (
-    declare_row_identity,
+    apply_declarations,
     describe_pending_holds,
     get_ledger_sizes,
     hold_evaluations,
@@ -59,7 +59,6 @@ from fedrouter.client.log_source import (
     DescribedLogSource,
     FileLogSource,
     LogSource,
-    get_row_identity,
     set_default_embedder,
 )
 from fedrouter.client.settings import ReleaseSettings
@@ -122,11 +121,14 @@ class ReleaseStatistics(msgspec.Struct, frozen=True):
     retired_cell_count: int
     skipped_rows: str
     withheld_evaluation_counts: dict[str, int]
+    pending_holds: str
 
 
 def _log_withheld_counts(statistics: ReleaseStatistics) -> None:
     if statistics.withheld_evaluation_counts:
         logger.warning("the summary has withheld_evaluation_counts=%s", statistics.withheld_evaluation_counts)
+    if statistics.pending_holds:
+        logger.warning("%s", statistics.pending_holds)
 
 
 @convert_os_errors()
@@ -303,7 +305,7 @@ def create_summary(
     verify_price_factors(ledger, pool)
     merge_released_sums(ledger, settings)
     now_ms, discarded_periods = now_ms or get_time_ms(), periods.discarded_ranges
-    declare_row_identity(ledger, get_row_identity(source, settings))
+    apply_declarations(ledger, source, settings)
     exclusion_kinds = source.get_exclusion_kinds() if isinstance(source, DescribedLogSource) else {}
     retired_models = sorted(set(ledger.header.models) - {model.name for model in pool})
     conditions = hash_conditions(
@@ -408,6 +410,7 @@ def create_summary(
         retired_cell_count=counts["retired_cells"],
         skipped_rows=skipped_rows,
         withheld_evaluation_counts=withheld_counts,
+        pending_holds=describe_pending_holds(ledger.header),
     )
     return replace(summary, ledger_sequence=ledger.header.sequence + 1), statistics
 

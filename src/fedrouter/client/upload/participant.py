@@ -84,6 +84,8 @@ def join_rounds(
                     logger.info("upload_acknowledged", extra=fields)
                     if result.statistics and (counts := result.statistics.withheld_evaluation_counts):
                         logger.warning("evaluations_withheld", extra={"round_id": result.round_id, **counts})
+                    if result.statistics and result.statistics.pending_holds:
+                        logger.warning("holds_pending", extra={"reason": result.statistics.pending_holds})
                 if refresh_blend and (table_version != blend_version or time.monotonic() > blend_retry_time):
                     blend_version, blend_retry_time = table_version, _try_refresh(refresh_blend, connection)
                 elif prepare_blend and is_upload_due and table_version:

@@ -6,12 +6,13 @@ A backup of the ledger can only catch up if the log has survived, and then this 
 import logging
 import os
 from contextlib import suppress
+from dataclasses import replace
 from pathlib import Path
 
 import msgspec
 
 from fedrouter.client.ledger.state import Release
-from fedrouter.client.log_source import LogSource
+from fedrouter.client.log_source import LogSource, is_append_only
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.files import create_private_directory, write_file_atomically
@@ -32,6 +33,7 @@ class Limits(msgspec.Struct, frozen=True):
     min_cell_size: int
     max_age_days: float | None
     expired_round_count: int | None
+    append_only: bool = True  # Earlier releases held no row for lack of a declaration.
 
 
 class PassInputs(msgspec.Struct, frozen=True):
@@ -60,6 +62,7 @@ def save_pass_inputs(
 ) -> None:
     """The upload does not depend on this, so a read-only log is no error."""
     assert hasattr(source, "list_file_sizes") and hasattr(source, "list_key_ids")
+    settings = replace(settings, append_only=is_append_only(source, settings))
     inputs = PassInputs(
         sizes={_compute_key(log, path): size for path, size in source.list_file_sizes().items()},
         start_ms=start_ms,

@@ -11,6 +11,7 @@ import pyarrow as pa
 import pyarrow.parquet
 
 from fedrouter.client.log_source import LogBatch
+from fedrouter.client.settings import ReleaseSettings
 from fedrouter.client.upload.blend_refresh import BlendRefresher
 from fedrouter.client.uploader import PreparedUpload, prepare_upload, upload_log
 from fedrouter.cluster.processes import poll_until
@@ -29,6 +30,7 @@ from fedrouter.simulation.scoring import (
 )
 
 EMBEDDER_NAME = "default"
+_SETTINGS = ReleaseSettings(append_only=True)
 _TIMEOUT_SECONDS = 120.0
 
 
@@ -85,12 +87,12 @@ def write_firm_log(firm: DemoFirm) -> None:
 
 
 def upload_firm_log(firm: DemoFirm) -> None:
-    upload_log(firm.log_directory, firm.credentials, firm.state_directory)
+    upload_log(firm.log_directory, firm.credentials, firm.state_directory, settings=_SETTINGS)
 
 
 def prepare_firm_upload(firm: DemoFirm) -> PreparedUpload:
     with CoordinatorConnection(firm.credentials) as connection:
-        return prepare_upload(firm.log_directory, connection, firm.state_directory)
+        return prepare_upload(firm.log_directory, connection, firm.state_directory, settings=_SETTINGS)
 
 
 def score_firm_node(firm: DemoFirm, version: int) -> Score:
