@@ -6,8 +6,8 @@
 
 **Cause.** The replay used today's time, settings, prices, keys and discarded periods, and the table from the round's opening.
 
-**Fix.** The record beside the log, now version 2, holds the pass's time, table, pool, tasks, limits, discarded periods and key IDs. An erasure or an answered hold since the backup still prevents the catch-up: its content may not lie beside the log. For a read-only log, the coordinator also lists the round's later tables, and the client tries each. The time of a pass over a read-only log is still recorded nowhere, which is a known issue: a time from the round would let rows stay beyond their maximum age, or leave a round early.
+**Fix.** The record beside the log, now version 2, holds the pass's time, table, pool, tasks, limits, discarded periods and key IDs. For a read-only log, the coordinator also lists the round's later tables, and the client tries each. Later fixes cover [erasures and answers](bug-backup-lacks-erasure-or-answer.md), and [the time of a pass over a read-only log](bug-read-only-log-has-no-pass-time.md).
 
 **Cost.** A read-only log may take one pass for each table of the round.
 
-**Test.** `test_backup_repeats_an_upload_that_used_a_table_from_within_its_round`, `test_backup_repeats_an_upload_whose_rows_have_since_passed_the_maximum_age` (an `xfail` without the record), `test_backup_repeats_an_upload_after_a_later_change`, `test_copied_feedback_waits_for_the_key_of_its_node`.
+**Test.** `test_backup_repeats_an_upload_that_used_a_table_from_within_its_round`, `test_backup_repeats_an_upload_whose_rows_have_since_passed_the_maximum_age`, `test_backup_repeats_an_upload_after_a_later_change`, `test_copied_feedback_waits_for_the_key_of_its_node`.

@@ -16,7 +16,7 @@ A pass is deterministic. If the backup and the log give the exact bytes of each 
 | Keep a copy of the ledger at the coordinator | Per-query records may not leave the firm, not even encrypted |
 | Compare every lost upload with its receipt | Chosen. `GET /v1/receipts` lists them with each round's pool and table |
 
-The number of receipts must equal the number of missing sequence numbers, and this is checked before the log is read. Any other number may be an erasure, and a hosted embedder must not get that client's text. Each proven upload is committed by itself, so a failure or a kill leaves a ledger that is less old, and still refused.
+Without the [records of erasures and answers](bug-backup-lacks-erasure-or-answer.md), the number of receipts must equal the number of missing sequence numbers, and this is checked before the log is read. Any other number may be an erasure, and a hosted embedder must not get that client's text. Each proven upload is committed by itself, so a failure or a kill leaves a ledger that is less old, and still refused.
 
 ## Files that have grown since
 
@@ -39,7 +39,7 @@ A joined file that has grown, a changed setting, or a price change after the los
 ## The fault harness demanded a refusal
 
 The fault `client:old_disk` waited for the client to refuse its restored ledger. In one campaign the client repeated its two lost uploads and went on, and the harness timed out. I first wrote that the log had not changed since the copy. That was wrong: the harness appends 2 to 60 rows before every attempt. So few rows often only wait for a group, which would leave the bytes of an upload equal; I did not verify that for this run.
-The fault now also accepts a client that has every lost acknowledged upload again, byte for byte, and fails at once if the client continues with other bytes. An empty disk, and an old one after an erasure, must still be refused.
+The fault now also accepts a client that has every lost acknowledged upload again, byte for byte, and fails at once if the client continues with other bytes. An empty disk must still be refused, and an old one after an erasure must be refused or get that erasure back.
 
 A later campaign with `--short-rounds` failed this fault with no upload in 150 s. The wait that expired was the one after the catch-up or the reset had succeeded, where the ledger is current and no upload is repeated.
 That run's client log is lost, but the failure recurred at a load average of about 200 on 32 cores, without any repeated upload. Attempts ended 5 to 10 s apart, and rounds are planned for 0.3 to 3 s.

@@ -8,6 +8,7 @@ import time
 
 import psutil
 
+from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.cluster.processes import send_signal
 from tests.faults.firms import wait_for_uploads
 from tests.faults.injector import CLOCK_OFFSETS_SECONDS, FIRM_FAULT_KINDS, FaultInjector
@@ -25,6 +26,11 @@ def _read_acknowledged_uploads(state_directory):
         for path in state_directory.glob("uploads/*.summary")
         if path.with_suffix(".receipt.json").exists()
     }
+
+
+def _read_erasure_digests(state_directory):
+    releases = LedgerStore(state_directory).recover_header().releases
+    return {release.ledger_digest for release in releases if release.kind == "erasure"}
 
 
 class ClientFaults(FaultInjector):
@@ -111,11 +117,11 @@ class ClientFaults(FaultInjector):
         getattr(self, f"inject_{kind}")(names, seconds)
 
     def inject_old_disk_after_erasure(self, names, seconds):
-        """The restored ledger lacks the erasure, so the client must refuse to use it."""
+        """The restored ledger lacks the erasure, so the client must repeat that erasure or refuse to use it."""
         self._firm = firm = self.workload.erasing_firm
         names[0], copy_path = firm.name, self._copy_state()
         wait_until(firm.erase_matter, RECOVERY_TIMEOUT_SECONDS, 1)
-        self._replace_state(lambda: copy_path.rename(firm.state_directory))
+        self._replace_state(lambda: copy_path.rename(firm.state_directory), may_catch_up=True)
 
     def _copy_state(self):
         copy_path = self._firm.state_directory.with_name("state-copy")
@@ -133,15 +139,17 @@ class ClientFaults(FaultInjector):
     def _replace_state(self, create_state, may_catch_up=False):
         """The client must refuse to upload until its ledger is reset.
 
-        With `may_catch_up`, it may instead compute every lost acknowledged upload again, byte for byte, and go on.
+        With `may_catch_up`, it may instead repeat every lost erasure and acknowledged upload, byte for byte, and go on.
         """
         firm, is_rebooted = self._firm, self.rng.random() < 0.5
         with self.state_loss_lock if is_rebooted else contextlib.nullcontext():
             with firm.lock:
                 firm.may_be_refused, firm.error_code = True, None
                 uploads, success_count = _read_acknowledged_uploads(firm.state_directory), firm.success_count
+                erasures = _read_erasure_digests(firm.state_directory)
                 shutil.rmtree(firm.state_directory)
                 create_state()
+                lost_erasures = erasures - _read_erasure_digests(firm.state_directory)
                 lost_uploads = uploads.items() - _read_acknowledged_uploads(firm.state_directory).items()
                 if is_rebooted:
                     firm.checkpoint_path.unlink()
@@ -149,7 +157,8 @@ class ClientFaults(FaultInjector):
             def find_outcome():
                 if "ledger" in (firm.error_code or ""):
                     return "refused"
-                if may_catch_up and lost_uploads and firm.success_count > success_count:
+                if may_catch_up and (lost_uploads or lost_erasures) and firm.success_count > success_count:
+                    assert lost_erasures <= _read_erasure_digests(firm.state_directory), "the client lost an erasure"
                     different_uploads = lost_uploads - _read_acknowledged_uploads(firm.state_directory).items()
                     assert not different_uploads, f"the client continued without {sorted(dict(different_uploads))}"
                     return "caught_up"

@@ -3,26 +3,33 @@
 import csv
 import json
 import shutil
+from types import SimpleNamespace
 
+import numpy as np
+import pandas as pd
 import pyarrow as pa
 import pytest
+from msgspec.structs import replace
 
 from fedrouter.client.erasure.erase import erase_rows
 from fedrouter.client.ledger.checkpoint import get_checkpoint_path
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.settings import ReleaseSettings
+from fedrouter.client.upload import replay
 from fedrouter.client.upload.blend_refresh import BlendRefresher
 from fedrouter.client.upload.pass_inputs import DIRECTORY_NAME
+from fedrouter.client.upload.preview import preview_upload
 from fedrouter.client.uploader import upload_log
 from fedrouter.coordinator.admin_client import AdminClient
 from fedrouter.errors import ConflictError, LedgerError
 from fedrouter.formats import admin_messages as api
 from fedrouter.formats.credentials import load_credentials
 from fedrouter.formats.federation import get_time_ms
+from fedrouter.formats.identifiers import hash_identifier
 from fedrouter.formats.summary import Summary
 from fedrouter.http.transport import CoordinatorConnection
 from tests.support.client_logs import assert_same_content, create_rows
-from tests.support.cluster import run_cluster
+from tests.support.cluster import run_cluster, run_command
 from tests.support.coordinator import MODELS, run_coordinator
 from tests.support.logs import write_json_lines
 from tests.unit.vocabulary.test_word_list import create_rows as create_text_rows
@@ -109,7 +116,7 @@ def test_backup_repeats_an_upload_of_release_0_4_0_from_its_recorded_sizes(firm)
     write_rows(path, rows[:300])
     firm.upload_file(None)
     write_rows(path, rows)
-    (record,) = (firm.directory / "logs" / DIRECTORY_NAME).iterdir()
+    (record,) = (firm.directory / "logs" / DIRECTORY_NAME).glob("*.json")
     record.write_text(json.dumps(json.loads(record.read_text())["sizes"]))
     record.rename(str(record).replace(".v2.", ".v1."))
     firm.upload_file(None, "backup")
@@ -134,10 +141,7 @@ def test_backup_repeats_an_upload_after_a_later_change(firm, change):
     assert firm.read_uploads("backup")[:-1] == firm.read_uploads("state")
 
 
-NO_RECORDED_TIME = pytest.mark.xfail(strict=True, raises=LedgerError, reason="only that record has the pass's time")
-
-
-@pytest.mark.parametrize("has_record", [True, pytest.param(False, marks=NO_RECORDED_TIME)])
+@pytest.mark.parametrize("has_record", [True, False])
 def test_backup_repeats_an_upload_whose_rows_have_since_passed_the_maximum_age(firm, monkeypatch, has_record):
     settings = ReleaseSettings(max_age_days=1)
     firm.upload_file(1, settings=settings)
@@ -149,12 +153,71 @@ def test_backup_repeats_an_upload_whose_rows_have_since_passed_the_maximum_age(f
     assert firm.read_uploads("backup")[:-1] == firm.read_uploads("state")
 
 
-@pytest.mark.xfail(strict=True, raises=LedgerError, reason="only the lost ledger has the erasure")
+def test_backup_of_a_read_only_log_finds_the_age_limit_of_a_pass_in_the_middle_of_its_round(firm, monkeypatch):
+    """Rows pass the maximum age in each hour, so the times of the round's start and end give other uploads."""
+
+    def set_clock(hour_count):
+        for module in ("uploader", "summarize.summarizer", "upload.replay"):
+            monkeypatch.setattr(f"fedrouter.client.{module}.get_time_ms", lambda: start_ms + hour_count * 3_600_000)
+
+    settings, start_ms = ReleaseSettings(max_age_days=1), get_time_ms()
+    frame = pd.read_parquet(create_rows(600, 1, models=MODELS).write_parquet(firm.directory / "logs/1.parquet"))
+    frame.assign(timestamp=start_ms - 86_400_000 + 60_000 * frame.index).to_parquet(firm.directory / "logs/1.parquet")
+    set_clock(3)
+    firm.upload_file(None, settings=settings)
+    shutil.rmtree(firm.directory / "logs" / DIRECTORY_NAME)
+    set_clock(6)
+    list_releases = replay.list_lost_releases
+    monkeypatch.setattr(
+        replay,
+        "list_lost_releases",
+        lambda *arguments: [(replace(up, end_ms=start_ms + 5 * 3_600_000), r) for up, r in list_releases(*arguments)],
+    )
+    firm.upload_file(None, "backup", settings=settings)
+    assert firm.read_uploads("backup")[:-1] == firm.read_uploads("state")
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_backup_repeats_a_generated_history_of_uploads_erasures_and_answers(firm, seed):
+    """The final upload must be the one that the lost ledger would have sent."""
+    rng, state, settings = np.random.default_rng(seed), firm.directory / "state", ReleaseSettings(append_only=False)
+    firm.upload_file(1, settings=settings)
+    for index, step in enumerate([*rng.permutation(["upload", "erase", "erase", "answer"]), "upload", "erase"], 2):
+        if step == "upload":
+            firm.upload_file(index, settings=settings)
+        elif step == "erase":
+            erase_rows(state, {"client": [f"client-{rng.integers(2)}"]}, firm.credentials)
+        else:
+            run_command("client", "holds", "resolve", 1, "--rewritten" if seed else "--new", "--state-directory", state)
+    expected_digest = preview_upload(firm.directory / "logs", firm.credentials, state).content_digest
+    firm.upload_file(None, "backup", approved_digest=expected_digest)
+    assert firm.read_uploads("backup")[:-1] == firm.read_uploads("state")
+    backup, original = (LedgerStore(firm.directory / name) for name in ("backup", "state"))
+    assert backup.load_erased_set() == original.load_erased_set()
+    label_hash = str(hash_identifier("client", "client-0")).encode()
+    assert not any(label_hash in path.read_bytes() for path in (firm.directory / "logs" / DIRECTORY_NAME).iterdir())
+
+
+def test_upload_from_before_an_erasure_is_not_repeated_with_a_hosted_embedder(firm, monkeypatch):
+    firm.upload_file(1)
+    erase_rows(firm.directory / "state", {"client": ["client-0"]}, firm.credentials)
+    monkeypatch.setattr(replay, "get_text_embedder", lambda source: SimpleNamespace(provider="embedder.test"))
+    with pytest.raises(LedgerError, match="is an old or diverged copy with ledger_sequence=1"):
+        firm.upload_file(None, "backup")
+
+
 def test_backup_from_before_an_erasure_catches_up(firm):
     erase_rows(firm.directory / "state", {"client": ["client-0"]})
     firm.upload_file(1)
     firm.upload_file(None, "backup")
     assert firm.read_uploads("backup")[:-1] == firm.read_uploads("state")
+
+
+@pytest.mark.xfail(strict=True, raises=LedgerError, reason="only the lost ledger has the erasure")
+def test_backup_of_a_read_only_log_from_before_an_erasure_catches_up(firm):
+    erase_rows(firm.directory / "state", {"client": ["client-0"]}, firm.credentials)
+    shutil.rmtree(firm.directory / "logs" / DIRECTORY_NAME)
+    firm.upload_file(None, "backup")
 
 
 def test_refused_erasure_leaves_a_backup_able_to_catch_up(firm):
@@ -168,10 +231,14 @@ def test_refused_erasure_leaves_a_backup_able_to_catch_up(firm):
     assert erase_rows(backup, identifiers, firm.credentials).query_count > 100
 
 
-@pytest.mark.parametrize("change", ["edited_log", "lost_erasure"])
+@pytest.mark.parametrize("change", ["edited_log", "lost_erasure", "damaged_erasure"])
 def test_backup_is_refused_without_a_proof(firm, change):
-    if change == "lost_erasure":
+    if change != "edited_log":
         erase_rows(firm.directory / "state", {"client": ["nobody"]})
+        (record,) = (firm.directory / "logs" / DIRECTORY_NAME).iterdir()
+        record.write_bytes(record.read_bytes()[:-1])
+        if change == "lost_erasure":
+            record.unlink()
     firm.upload_file(1)
     if change == "edited_log":
         create_rows(300, 1, models=MODELS)[1:].write_parquet(firm.directory / "logs/1.parquet")

@@ -11,6 +11,8 @@ from fedrouter.numerics.cores import count_usable_cores
 
 _MAX_DEFAULT_THREAD_COUNT = 8
 _DAY_MS = 86_400_000
+# A maximum age of at least a day advances in these steps, so a backup can try each limit that a round has had.
+AGE_STEP_MS = 3_600_000
 
 RowIdentity = Literal["query_id", "timestamp", "embedding"]
 # Called with the number of rows done and the estimated total, if known.
@@ -74,8 +76,11 @@ class ReleaseSettings:
             raise InvalidInputError(f"max_age_days={self.max_age_days}, expected above 0 and below 1000000")
 
     def get_min_time_ms(self, now_ms: int) -> int:
-        """Return the Unix time before which a row is too old to be released."""
-        return 0 if self.max_age_days is None else max(0, now_ms - round(self.max_age_days * _DAY_MS))
+        """Return the Unix time before which a row is too old to be released. It is up to AGE_STEP_MS late."""
+        if self.max_age_days is None:
+            return 0
+        step_end_ms = now_ms + -now_ms % AGE_STEP_MS if self.max_age_days >= 1 else now_ms
+        return max(0, step_end_ms - round(self.max_age_days * _DAY_MS))
 
     def get_thread_count(self) -> int:
         requested = os.environ.get("OMP_NUM_THREADS", "")

@@ -13,6 +13,7 @@ from fedrouter.client.erasure.cache_locations import (
 )
 from fedrouter.client.erasure.erased_queries import add_ledger_texts
 from fedrouter.client.erasure.stores import CacheRecords, LedgerRecords
+from fedrouter.client.ledger.release_records import find_record_directory
 from fedrouter.client.ledger.retirement import (
     add_erased_copies,
     find_frozen_sums,
@@ -24,7 +25,7 @@ from fedrouter.client.ledger.state import (
     ReleaseKind,
 )
 from fedrouter.client.ledger.store import LedgerStore
-from fedrouter.client.upload.replay import list_lost_uploads
+from fedrouter.client.upload.replay import list_lost_releases
 from fedrouter.client.upload.session import LedgerSession
 from fedrouter.errors import FedRouterError, InvalidInputError, LedgerError
 from fedrouter.formats.credentials import Credentials
@@ -149,7 +150,8 @@ def _refuse_backup(store: LedgerStore, credentials: Credentials) -> None:
     """After an erasure, a backup could not repeat the uploads that it lacks, and only a reset would remain."""
     lost_uploads = []
     with suppress(FedRouterError), CoordinatorConnection(credentials, 0) as connection:
-        lost_uploads = list_lost_uploads(LedgerSession(connection, store), store.load_header())
+        session, directory = LedgerSession(connection, store), find_record_directory(store.directory)
+        lost_uploads = [upload for upload, _ in list_lost_releases(session, store.load_header(), directory) if upload]
     if lost_uploads:
         raise LedgerError(
             f"the ledger in state_directory={str(store.directory)!r} is an old copy that lacks {len(lost_uploads)} "

@@ -20,8 +20,8 @@ from fedrouter.formats.messages import FederationStatus
 from fedrouter.formats.signatures import compute_digest
 
 DIRECTORY_NAME = ".fedrouter-uploads"
-# The coordinator lists no more receipts.
-_MAX_RECORD_COUNT = 100
+# The coordinator lists 100 receipts. Each upload has two records, and an erasure or an answered hold has one.
+_MAX_RECORD_COUNT = 300
 
 logger = logging.getLogger(__name__)
 
@@ -75,7 +75,7 @@ def save_pass_inputs(
         limits=Limits(*(getattr(settings, name) for name in Limits.__struct_fields__)),
     )
     try:
-        directory = create_private_directory(_get_directory(log))
+        directory = create_private_directory(get_record_directory(log))
         write_file_atomically(directory / f"{release.upload_digest}.v2.json", msgspec.json.encode(inputs))
         for path in sorted(directory.iterdir(), key=os.path.getmtime)[:-_MAX_RECORD_COUNT]:
             path.unlink()
@@ -84,7 +84,7 @@ def save_pass_inputs(
 
 
 def load_pass_inputs(log: Path, upload_digest: str) -> PassInputs | None:
-    directory = _get_directory(log)
+    directory = get_record_directory(log)
     with suppress(OSError, msgspec.DecodeError):
         return msgspec.json.decode((directory / f"{upload_digest}.v2.json").read_bytes(), type=PassInputs)
     with suppress(OSError, msgspec.DecodeError):
@@ -93,7 +93,7 @@ def load_pass_inputs(log: Path, upload_digest: str) -> PassInputs | None:
     return None
 
 
-def _get_directory(log: Path) -> Path:
+def get_record_directory(log: Path) -> Path:
     return (log if log.is_dir() else log.parent) / DIRECTORY_NAME
 
 

@@ -1,6 +1,6 @@
-"""Brings a backup of the ledger up to date, by computing the uploads that it lacks again.
+"""Brings a backup of the ledger up to date, by repeating the uploads, erasures and answers that it lacks.
 
-If every one has the digest of its receipt, all values that ever left the firm are sums of this ledger's groups and
+If every upload has the digest of its receipt, all values that ever left the firm are sums of this ledger's groups and
 cells, which is all that the original guaranteed. See journal/ledger-replay.md.
 """
 
@@ -13,11 +13,18 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from fedrouter.client.erasure.cache_locations import list_cache_directories, select_writable_caches
 from fedrouter.client.erasure.exclusion import record_erased_texts
+from fedrouter.client.erasure.stores import LedgerRecords, finish_erasures
+from fedrouter.client.ledger.holds import resolve_hold
+from fedrouter.client.ledger.release_records import ReleaseInputs, load_later_releases
 from fedrouter.client.ledger.state import Ledger, LedgerHeader
+from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.log_source import LogSource
+from fedrouter.client.settings import AGE_STEP_MS, ReleaseSettings
+from fedrouter.client.summarize.space_change import get_text_embedder
 from fedrouter.client.summarize.summarizer import open_source
-from fedrouter.client.upload.pass_inputs import PassInputs, load_pass_inputs
+from fedrouter.client.upload.pass_inputs import PassInputs, get_record_directory, load_pass_inputs
 from fedrouter.client.upload.session import LedgerSession
 from fedrouter.errors import InvalidLogError
 from fedrouter.formats.federation import get_time_ms
@@ -33,21 +40,34 @@ def replay_lost_uploads(
     session: LedgerSession,
     log: PathLike | LogSource,
     log_config: PathLike | None,
+    settings: ReleaseSettings,
     summarize_again: Callable[[Ledger, LogSource, PassInputs], Summary],
 ) -> None:
     """Stop at the first upload that differs. `check_ledger` then refuses the ledger, which is still an old one.
 
     `summarize_again` must use `session.status`, which this sets to that of each lost round.
     """
-    status = session.status
+    status, log_path = session.status, Path(log) if isinstance(log, str | os.PathLike) else None
+    record_directory = get_record_directory(log_path) if log_path else None
+    releases = list_lost_releases(session, session.store.load_header(), record_directory)
     try:
-        for upload in list_lost_uploads(session, session.store.load_header()):
-            digest = upload.receipt.upload_digest
-            inputs = load_pass_inputs(Path(log), digest) if isinstance(log, str | os.PathLike) else None
-            sources = _open_earlier_logs(session, log, log_config, upload, inputs)
-            statuses = _list_earlier_statuses(status, upload, inputs)
-            for source, session.status in ((source, earlier) for source in sources for earlier in statuses):
-                if _replay_upload(session, upload, source, inputs or PassInputs({}), summarize_again):
+        for index, (upload, record) in enumerate(releases):
+            if upload is None:
+                assert record is not None
+                _replay_change(session.store, record)
+                continue
+            inputs = load_pass_inputs(log_path, upload.receipt.upload_digest) if log_path else None
+            precedes_erasure = any(later and later.erasures for _, later in releases[index:])
+            attempts = (
+                (source, earlier_status, earlier_inputs)
+                for earlier_inputs in _list_earlier_inputs(upload, inputs, settings)
+                for source in _open_earlier_logs(session, log, log_config, upload, inputs)
+                # A pass from before an erasure would send the erased texts to a hosted embedder.
+                if not (precedes_erasure and _has_hosted_embedder(source))
+                for earlier_status in _list_earlier_statuses(status, upload, inputs)
+            )
+            for source, session.status, earlier_inputs in attempts:
+                if _replay_upload(session, upload, record, source, earlier_inputs, summarize_again):
                     break
             else:
                 return
@@ -58,8 +78,10 @@ def replay_lost_uploads(
         session.status = status
 
 
-def list_lost_uploads(session: LedgerSession, header: LedgerHeader) -> list[AcknowledgedUpload]:
-    """Return nothing unless each missing sequence number has a receipt. Any other may be an erasure."""
+def list_lost_releases(
+    session: LedgerSession, header: LedgerHeader, record_directory: Path | None
+) -> list[tuple[AcknowledgedUpload | None, ReleaseInputs | None]]:
+    """Return nothing unless each missing sequence number has a receipt, or the record of an erasure or a resolution."""
     status, uploads = session.status, [release for release in header.releases if release.kind == "upload"]
     is_behind = header.sequence < status.ledger_sequence == session.last_known_sequence
     if not (uploads and is_behind and header.embedding_space == status.embedding_space) or status.is_ledger_restored:
@@ -71,7 +93,46 @@ def list_lost_uploads(session: LedgerSession, header: LedgerHeader) -> list[Ackn
             # The next upload held this receipt, and the backup may precede it.
             session.store.save_receipt(uploads[-1].sequence, entry.receipt)
     entries = [entry for entry in entries if entry.receipt.round_id > uploads[-1].round_id]
-    return entries if len(entries) == status.ledger_sequence - header.sequence else []
+    if records := load_later_releases(record_directory, header, status.ledger_digest) if record_directory else []:
+        by_digest: dict[str | None, AcknowledgedUpload] = {entry.receipt.upload_digest: entry for entry in entries}
+        releases = [(by_digest.get(record.release.upload_digest), record) for record in records]
+        is_complete = all(upload or record.release.kind in ("erasure", "resolution") for upload, record in releases)
+        return [*releases] if is_complete else []
+    return [(entry, None) for entry in entries] if len(entries) == status.ledger_sequence - header.sequence else []
+
+
+def _replay_change(store: LedgerStore, record: ReleaseInputs) -> None:
+    """Apply an erasure or the answer to a hold again."""
+    if record.release.kind == "erasure":
+        directories = select_writable_caches(list_cache_directories(store.directory))
+        (records := LedgerRecords(store, directories)).ledger.header.add_erasures(record.erasures)
+        records.redact_records(record.erasures[0])
+        finish_erasures(store)
+    else:
+        ledger = store.load_ledger()
+        releases = ledger.header.releases.copy()
+        for hold_id, resolution in record.resolutions.items():
+            resolve_hold(ledger, hold_id, resolution)
+        ledger.header.releases = [*releases, record.release]
+        store.save_ledger(ledger)
+    logger.warning("the ledger was an old copy, and has repeated its lost %s", record.release.kind)
+
+
+def _has_hosted_embedder(source: LogSource) -> bool:
+    return bool((embedder := get_text_embedder(source)) and embedder.provider)
+
+
+def _list_earlier_inputs(
+    upload: AcknowledgedUpload, inputs: PassInputs | None, settings: ReleaseSettings
+) -> list[PassInputs]:
+    """Without a recorded time, try one for each age limit that a pass during the round can have had."""
+    if (inputs and inputs.start_ms) or settings.max_age_days is None:
+        return [inputs or PassInputs({})]
+    # A round's ID is at least the time at which it opened.
+    end_ms = min(upload.end_ms, get_time_ms())
+    times_ms = [*range(min(upload.receipt.round_id, end_ms), end_ms, AGE_STEP_MS), end_ms, None]
+    limits = {settings.get_min_time_ms(time_ms or get_time_ms()): time_ms for time_ms in reversed(times_ms)}
+    return [replace(inputs or PassInputs({}), start_ms=time_ms) for _, time_ms in sorted(limits.items())]
 
 
 def _list_earlier_statuses(
@@ -111,6 +172,7 @@ def _open_earlier_logs(
 def _replay_upload(
     session: LedgerSession,
     upload: AcknowledgedUpload,
+    record: ReleaseInputs | None,
     source: LogSource,
     inputs: PassInputs,
     summarize_again: Callable[[Ledger, LogSource, PassInputs], Summary],
@@ -124,6 +186,7 @@ def _replay_upload(
     if compute_digest(content) != receipt.upload_digest:
         return False
     fields = {"ledger_digest": status.ledger_digest} if ledger.header.sequence + 1 == status.ledger_sequence else {}
+    fields = {"ledger_digest": record.release.ledger_digest} if record else fields
     release = ledger.header.append_release(
         "upload",
         round_id=receipt.round_id,

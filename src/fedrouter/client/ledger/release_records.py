@@ -1,0 +1,94 @@
+"""Encrypted records of a ledger's releases, kept beside the log. See journal/ledger-replay.md.
+
+Each names the release before it, so the coordinator's latest `ledger_digest` leads to all that a backup lacks. They
+hold erasures, which confirm a guess of a name, so their key is derived from secrets that only a copy of the ledger has.
+"""
+
+import hashlib
+import logging
+import os
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+
+from fedrouter.client.ledger.state import HoldResolution, LedgerHeader, Release
+from fedrouter.formats.erasure_log import ErasureEntry
+from fedrouter.formats.files import sync_directory, write_file_atomically
+from fedrouter.formats.signatures import compute_digest
+
+# In the state directory. It has the path of the records' directory, for the commands that are not given the log.
+_LOCATION_FILE_NAME = "record-directory"
+_NONCE_SIZE = 12
+
+logger = logging.getLogger(__name__)
+
+
+class ReleaseInputs(msgspec.Struct, frozen=True):
+    """`erasures` has the applied entry first, and then those derived from it. `resolutions` is by `hold_id`."""
+
+    release: Release
+    previous_digest: str
+    erasures: list[ErasureEntry]
+    resolutions: dict[int, HoldResolution]
+    format_version: Literal[1] = 1
+
+
+def find_record_directory(state_directory: Path) -> Path | None:
+    path = state_directory / _LOCATION_FILE_NAME
+    return Path(os.fsdecode(path.read_bytes())) if path.exists() else None
+
+
+def set_record_directory(state_directory: Path, directory: Path) -> None:
+    if find_record_directory(state_directory) != directory.absolute():
+        content = os.fsencode(directory.absolute())
+        write_file_atomically(state_directory / _LOCATION_FILE_NAME, content, template=state_directory / "ledger")
+
+
+def save_release_inputs(state_directory: Path, header: LedgerHeader, *erasures: ErasureEntry) -> None:
+    """Record the latest release of the committed `header`. Only a backup depends on this, so a failure is no error."""
+    if len(header.releases) < 2 or not (directory := find_record_directory(state_directory)):
+        return
+    (previous, release), ledger_path = header.releases[-2:], state_directory / "ledger"
+    holds = header.holds if release.kind == "resolution" else []
+    resolutions = {hold.hold_id: hold.resolution for hold in holds if hold.resolution}
+    content = msgspec.json.encode(ReleaseInputs(release, previous.ledger_digest, list(erasures), resolutions))
+    try:
+        if not directory.is_dir():
+            # After an erasure by root, the service must still be able to write there.
+            directory.mkdir(0o700)
+            os.chown(directory, ledger_path.stat().st_uid, -1)
+            sync_directory(directory.parent)
+        content = (nonce := os.urandom(_NONCE_SIZE)) + _create_cipher(header).encrypt(nonce, content, None)
+        write_file_atomically(_get_path(directory, release.ledger_digest), content, template=ledger_path)
+    except OSError as error:
+        logger.info("release_not_recorded", extra={"reason": str(error)})
+
+
+def load_later_releases(directory: Path, header: LedgerHeader, ledger_digest: str) -> list[ReleaseInputs]:
+    """Return, in order, the releases after those of `header` up to `ledger_digest`, or none if a record is missing."""
+    records, cipher = list[ReleaseInputs](), _create_cipher(header)
+    while ledger_digest != header.releases[-1].ledger_digest:
+        try:
+            content = _get_path(directory, ledger_digest).read_bytes()
+            content = cipher.decrypt(content[:_NONCE_SIZE], content[_NONCE_SIZE:], None)
+            record = msgspec.json.decode(content, type=ReleaseInputs)
+        except (OSError, InvalidTag, ValueError):
+            return []
+        if record.release.ledger_digest != ledger_digest:
+            return []
+        records.append(record)
+        ledger_digest = record.previous_digest
+    return records[::-1]
+
+
+def _create_cipher(header: LedgerHeader) -> AESGCM:
+    """The first release is never dropped, and `text_key` never leaves the firm."""
+    secret = msgspec.json.encode(["release inputs", header.text_key, header.releases[0].ledger_digest])
+    return AESGCM(hashlib.sha256(secret).digest())
+
+
+def _get_path(directory: Path, ledger_digest: str) -> Path:
+    return directory / f"{compute_digest(ledger_digest.encode())}.release"
