@@ -158,6 +158,10 @@ def test_faulty_grader_of_one_part_of_the_log_does_not_move_the_blended_choice(t
             run_command("client", "blend", first_path, *options, "--output", blend_path)
             for _ in range(2):
                 result = run_command("client", "blend", log_path, *options, "--output", blend_path, expected_status=1)
+            (config_path := tmp_path / "log.toml").write_text("trusts_scores = true")
+            options += "--log-config", config_path, "--output", tmp_path / "trusted.blend"
+            warning = run_command("client", "blend", log_path, *options).stderr
+            assert "row_count=4500 rows with a table_version" in warning
         else:
             result = run_command("client", "blend", log_path, *options, "--output", blend_path)
         with fedrouter.Router(
