@@ -16,4 +16,4 @@ That had been rejected for the cost of rewriting the copy at each erasure. The g
 **Tests.** `test_restores_at_any_time_lose_no_record_and_count_none_twice`, `test_usage_that_a_restored_store_has_lost_is_a_gap_until_it_is_sent_again`, and
 `test_restored_store_gets_back_its_usage_and_grades_but_no_erased_one` on real gateways.
 
-**Open.** [What is still lost](resending-after-a-restore.md#what-is-still-lost) has expected failures in `test_known_restore_losses.py`, and in `test_restored_store_gets_back_a_grade_or_a_calibration_row`.
+**Later.** [Conversations, calibration rows, a join and a killed worker](bug-restored-store-loses-later-rows.md) needed more.

@@ -31,8 +31,8 @@ Measured with 300,000 records on one core of a busy AMD EPYC.
 
 | For each usage record | |
 |---|---|
-| Writing, once a second in a thread of its own | 0.7 to 0.9 µs, 230 bytes |
-| Reading its ID in the follower | 0.35 µs, and one index lookup in the store |
+| Writing, when that was done once a second | 0.7 to 0.9 µs, 230 bytes |
+| Reading only its ID in the follower | 0.35 µs, and one index lookup in the store |
 | An erasure | 0.34 µs |
 
 Each log keeps 30 days, or 1 GiB: 4.6 million calls, which is 4 hours at 300 a second on one node. A group of grades costs one write without a flush.
@@ -40,6 +40,7 @@ Each log keeps 30 days, or 1 GiB: 4.6 million calls, which is 4 hours at 300 a s
 ## What is still lost
 
 - The rows of a node whose disk is lost too, and those older than its logs. For usage the report lists a gap, unless the backup is older than the worker and its whole log is gone.
-- Up to a second of usage of a worker that was killed, which stays a gap.
-- Conversations, and calibration rows. An erasure of an unattributed calibration row has no entry by which a node could find its copy.
-- The usage that a lone node brought along when it joined after the backup.
+- A calibration's rows, if it ran in a directory without a node, and a client's records of a hosted embedder. No follower would send or erase a copy there.
+- A conversation that only its prompt identifies, once its worker has stopped. That costs a prompt cache.
+
+[Four other losses](bug-restored-store-loses-later-rows.md) were closed later.

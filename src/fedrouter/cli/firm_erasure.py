@@ -249,6 +249,8 @@ class FirmErasure:
                 store.select_more = select_more
             matches.append((store.name, match := store.find_records(entry)))
             stored_counts[store.name] += match.record_count
+            if isinstance(store, GradeStore):  # By these, a node finds its copies of unattributed calibration rows.
+                entry = entry.add_texts(match.text_fingerprints)
         counts |= stored_counts  # The larger of each, because a shared store has copies of the nodes' records.
         copies = CopyReport(
             counts["feedback"],

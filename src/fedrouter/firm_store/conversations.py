@@ -46,6 +46,14 @@ def add_turns(connection: Connection, new_turns: Sequence[Turn]) -> None:
     bulk.insert_rows(connection, *create_turn_insert(new_turns))
 
 
+@TOPIC.procedure("shared", LONG_TIMEOUT_SECONDS)
+def add_missing_turns(connection: Connection, new_turns: Sequence[Turn]) -> None:
+    """`add_turns` for turns that the store probably has."""
+    is_selected = bulk.is_in_index(connection, turns.c.key, {turn.key for turn in new_turns})
+    times = {row[0]: row[1] for row in connection.execute(select(turns.c.key, turns.c.time).where(is_selected)).all()}
+    add_turns(connection, [turn for turn in new_turns if turn.time > times.get(turn.key, 0)])
+
+
 def create_turn_insert(new_turns: Sequence[Turn]) -> bulk.Insert:
     turns_by_key = {turn.key: turn for turn in new_turns}
     return bulk.Insert(turns, sorted(map(astuple, turns_by_key.values())), _REPLACE_OLDER)

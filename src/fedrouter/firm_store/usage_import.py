@@ -12,7 +12,6 @@ from fedrouter.firm_store.schema import get_store_id
 from fedrouter.firm_store.topic import LONG_TIMEOUT_SECONDS, STORE_TIME
 from fedrouter.firm_store.usage import TOPIC, documents, records, totals, writers
 from fedrouter.firm_store.usage_totals import UsageTotal, merge_totals
-from fedrouter.formats.identifiers import parse_labels
 from fedrouter.formats.pricing import Prices
 from fedrouter.formats.signatures import compute_digest
 from fedrouter.formats.usage import Turn
@@ -66,16 +65,19 @@ def import_page(
         return None
     if (progress := msgspec.json.decode(content, type=_Progress)).cursor != cursor:
         return progress.cursor
-    if erased_set := get_erased_set(connection):
-        page = merge_totals(
-            total.remove_labels() if erased_set.has_labels(parse_labels(total.client, total.matter)) else total
-            for total in page
-        )
+    erased_set = get_erased_set(connection)
+    page = merge_totals(total.remove_erased_labels(erased_set) if erased_set else total for total in page)
     usage.add_spend(connection, WRITER_ID, page)
     usage.add_totals(connection, page)
     progress.cursor = next_cursor or ""
     usage.set_document(connection, name, _COMPLETE if next_cursor is None else msgspec.json.encode(progress).decode())
     return next_cursor
+
+
+@TOPIC.procedure("read")
+def has_import(connection: Connection, source: Source) -> bool:
+    """Return False if the store has the totals of `source` only through a later state of the same database."""
+    return usage.get_document(connection, _PREFIX + source.digest) is not None
 
 
 @TOPIC.procedure("read")

@@ -16,15 +16,20 @@ from fedrouter.firm_store.usage import (
     records,
     writers,
 )
+from fedrouter.formats.usage import UsageRecord
 
 # An expired record is still in the totals, and would count twice.
 _MAX_AGE_SECONDS = RETENTION_SECONDS - 86_400
 
 
 @TOPIC.procedure("read", LONG_TIMEOUT_SECONDS)
-def find_missing_ids(connection: Connection, record_ids: Collection[str]) -> set[str]:
+def find_missing_ids(connection: Connection, batch: Collection[UsageRecord]) -> set[str]:
+    """A stored estimate does not stand for a record that is none. A dead writer's log can have one of any call."""
+    record_ids = {record.decision_id for record in batch}
+    exact_ids = {record.decision_id for record in batch if not record.is_estimate}
     is_selected = bulk.is_in_index(connection, records.c.decision_id, record_ids)
-    return set(record_ids).difference(connection.scalars(select(records.c.decision_id).where(is_selected)))
+    rows = connection.execute(select(records.c.decision_id, records.c.is_estimate).where(is_selected)).all()
+    return record_ids.difference(key for key, is_estimate in rows if not (is_estimate and key in exact_ids))
 
 
 @TOPIC.procedure("shared", LONG_TIMEOUT_SECONDS)

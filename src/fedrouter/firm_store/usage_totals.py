@@ -8,6 +8,8 @@ import msgspec
 from msgspec.structs import astuple, replace
 from xxhash import xxh3_128_hexdigest
 
+from fedrouter.formats.erasure_log import ErasedSet
+from fedrouter.formats.identifiers import parse_labels
 from fedrouter.formats.usage import Caller, Outcome, UsageRecord, get_day
 
 
@@ -57,6 +59,9 @@ class UsageTotal(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     def remove_labels(self) -> "UsageTotal":
         return replace(self, client="", matter="")
+
+    def remove_erased_labels(self, erased_set: ErasedSet) -> "UsageTotal":
+        return self.remove_labels() if erased_set.has_labels(parse_labels(self.client, self.matter)) else self
 
 
 KEY_COUNT = UsageTotal.__struct_fields__.index("call_count")

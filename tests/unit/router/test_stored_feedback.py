@@ -1,5 +1,6 @@
 """Grades in a shared firm store, and the client's copy of them."""
 
+import base64
 import dataclasses
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -13,11 +14,15 @@ from fedrouter.client.grade_copy import get_copy_directory, update_grade_copy
 from fedrouter.errors import RetryLaterError
 from fedrouter.firm_store import decision_keys, grades
 from fedrouter.firm_store.core import FirmStore
+from fedrouter.formats.erasure_log import create_erasure_entry
 from fedrouter.formats.identifiers import format_hash
+from fedrouter.router.erasure.follower import finish_erasures
+from fedrouter.router.erasure.log import append_erasures
 from fedrouter.router.feedback import stored
 from fedrouter.router.feedback.files import FeedbackRow
 from fedrouter.router.feedback.stored import StoredFeedback
 from fedrouter.router.in_process import Router
+from fedrouter.router.settings import NodeSettings
 from tests.support.cluster import wait_until
 from tests.support.firm_store import run_statement, save_store_backup
 from tests.support.gateway import read_feedback_rows
@@ -143,21 +148,65 @@ def test_running_node_returns_its_keys_to_an_emptied_store(open_router, publishe
     assert wait_until(lambda: router.store.run(decision_keys.load_decision_keys)) == keys
 
 
-NO_ERASURE_ENTRY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the sent log omits calibration rows")
-
-
-@pytest.mark.parametrize("query_id", ["decision", pytest.param(format_hash(1), marks=NO_ERASURE_ENTRY)])
-def test_restored_store_gets_back_a_grade_or_a_calibration_row(router, postgres_database_url, query_id):
-    add_grades(router, 1)
-    restore_store, feedback = save_store_backup(postgres_database_url), StoredFeedback(router.settings)
+def append_row(feedback, query_id, **fields):
     row = FeedbackRow(
         query_id=query_id, model="b", quality=0.9, cost=0.004, timestamp=datetime.now(UTC), embedding_space="default",
         client=None, matter=None, input_tokens=None, output_tokens=None, table_version=5, is_exploration=False,
-        expected_quality=None, expected_cost=None,
+        expected_quality=None, expected_cost=None, embedding=base64.b64encode(create_embeddings(1)[0]).decode(),
+        **fields,
     )  # fmt: skip
-    router.close()
     feedback.append_rows(row.timestamp.date().isoformat(), [row])
+
+
+@pytest.mark.parametrize("query_id", ["decision", format_hash(1)])
+def test_restored_store_gets_back_a_grade_or_a_calibration_row(router, postgres_database_url, query_id):
+    add_grades(router, 1)
+    restore_store, feedback = save_store_backup(postgres_database_url), StoredFeedback(router.settings)
+    router.close()
+    append_row(feedback, query_id)
     earlier_count = len(list(feedback.read_lines()))
     restore_store()
     feedback.send_missing_rows()
     assert (earlier_count, len(list(feedback.read_lines()))) == (2, 2)
+
+
+@pytest.mark.parametrize("is_redacted", [False, True])
+def test_calibration_row_with_an_erased_text_does_not_return(router, postgres_database_url, is_redacted):
+    add_grades(router, 1)
+    restore_store, feedback = save_store_backup(postgres_database_url), StoredFeedback(router.settings)
+    router.close()
+    for digest in 7, 8:
+        append_row(feedback, format_hash(digest), text_digest=digest)
+    directory = router.settings.data_directory
+    append_erasures(directory, [create_erasure_entry({"client": ["Acme"]}).add_texts([7])])
+    if is_redacted:
+        finish_erasures(directory)
+        assert not any(format_hash(7) in path.read_text() for path in directory.glob("sent-grades.1/*"))
+    restore_store()
+    feedback.send_missing_rows()
+    content = b"".join(feedback.read_lines()).decode()
+    assert (format_hash(7) in content, format_hash(8) in content) == (False, True)
+
+
+def test_calibration_without_a_node_keeps_no_copy(router, postgres_database_url, tmp_path):
+    (directory := tmp_path / "calibration").mkdir()
+    settings = NodeSettings(
+        credentials=router.settings.credentials, data_directory=directory, store_url=postgres_database_url
+    )
+    append_row(StoredFeedback(settings), format_hash(1))
+    assert not list(directory.glob("sent-*"))
+
+
+def test_restored_store_gets_back_the_grades_of_a_node_that_joined_later(open_router, publisher, postgres_database_url):
+    with FirmStore(postgres_database_url) as store:
+        store.run(grades.list_chunks)
+    restore_store = save_store_backup(postgres_database_url)
+    publisher.publish_table(5)
+    add_grades(router := open_router(), 3)
+    router.close()
+    feedback = StoredFeedback((router := open_router(store_url=postgres_database_url)).settings)
+    wait_until(lambda: len(list(feedback.read_lines())) == 3)
+    router.close()
+    restore_store()
+    feedback.import_files()
+    assert len(list(feedback.read_lines())) == 3

@@ -23,7 +23,6 @@ from fedrouter.client.logs.source import FileLog
 from fedrouter.embedders.base import BYTES_PER_TOKEN
 from fedrouter.embedders.text_digest import compute_text_digest
 from fedrouter.errors import FedRouterError, InvalidInputError, InvalidLogError
-from fedrouter.firm_store.usage import Batch, add_batch
 from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.identifiers import format_hash
 from fedrouter.formats.messages import FederationStatus
@@ -42,6 +41,7 @@ from fedrouter.integrations.rules import grades
 from fedrouter.integrations.rules.capabilities import list_stated_prices
 from fedrouter.integrations.rules.providers import ClientRules
 from fedrouter.integrations.usage.costs import Tariff, Usage, compute_usage, create_tariff
+from fedrouter.integrations.usage.shipping import add_single_batch
 from fedrouter.policy.table.blend.rows import create_empty_blend
 from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.router.erasure.log import ErasureCopies
@@ -102,7 +102,8 @@ class Calibration:
             raise InvalidInputError('the gateway config needs a table [judge] with model = "NAME" of an upstream')
         if source.embedder is None:
             raise InvalidInputError("the federation names no embedder, so the log config needs [embedder]")
-        self._embedder, self._store = source.embedder, node.store
+        self._embedder = source.embedder
+        self._add_records = functools.partial(add_single_batch, node.store, node.data_directory, "calibration")
         self._config, self._status, self._judge = config, status, config.judge.model
         self._judge_settings, self._ledger_store = config.judge, LedgerStore(state_directory)
         if not is_dry_run and node.data_directory.exists():
@@ -295,7 +296,7 @@ class Calibration:
         """The record has no cost, because a calibration has its own limit."""
         client = _format_labels(query.client_hashes) or ""
         record = create_free_record("calibration", upstream.model, upstream.provider, client, "")
-        await self._store.run_async(add_batch, Batch("calibration", [record], ()))
+        await asyncio.to_thread(self._add_records, [record])
 
     async def _call_model(self, caller: ModelCaller, messages: Sequence[Mapping[str, Any]]) -> tuple[str, Usage]:
         """The call's highest possible cost counts as spent, until the provider reports less."""

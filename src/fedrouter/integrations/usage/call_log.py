@@ -14,7 +14,7 @@ import math
 import os
 import shutil
 import threading
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from io import FileIO
 from pathlib import Path
 
@@ -124,10 +124,15 @@ class CallLog:
     """The caller serializes its calls, and gives the entries increasing sequence numbers. No method raises.
 
     `durable_sequence` is that of the last entry which a power loss cannot take. With `has_reserve`, the log allocates
-    space in advance, for a store on the same disk, which fills with it.
+    space in advance, for a store on the same disk, which fills with it. `flush_copies` runs before each snapshot, and
+    makes the other copies of the dropped entries durable.
     """
 
-    def __init__(self, data_directory: Path, writer_id: str, has_reserve: bool = False) -> None:
+    def __init__(
+        self, data_directory: Path, writer_id: str, has_reserve: bool = False,
+        flush_copies: Callable[[], None] = lambda: None,
+    ) -> None:  # fmt: skip
+        self._flush_copies = flush_copies
         self._overflow_path, self._reserve_path = (
             get_marker_path(data_directory, writer_id).with_suffix(suffix)
             for suffix in (_OVERFLOW_SUFFIX, _RESERVE_SUFFIX)
@@ -235,6 +240,7 @@ class CallLog:
         if not snapshot:
             self._disk_file.append_entries(entries)
         else:
+            self._flush_copies()
             self._disk_file.replace_entries(snapshot + entries)
             if self.lost_sequence <= snapshot[-1].sequence:
                 self.lost_sequence = math.inf

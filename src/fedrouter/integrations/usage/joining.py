@@ -5,7 +5,8 @@ transaction, and any process can continue after it. See journal/bug-large-usage-
 """
 
 import contextlib
-from collections.abc import Callable, Iterator
+import functools
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 
 from fedrouter.errors import RetryLaterError
@@ -17,6 +18,10 @@ from fedrouter.formats.files import create_private_directory, lock_directory
 from fedrouter.integrations.usage.bounds import bound_record, bound_total, bound_turn
 from fedrouter.integrations.usage.call_log import DIRECTORY_NAME, open_logs
 from fedrouter.integrations.usage.shipping import MAX_BATCH_SIZE, ship_log
+from fedrouter.router.shared_store.sent_usage import ImportedTotals, SentBatch, SentUsage
+
+# It takes a cursor, which is empty at first, and also returns the next one or None.
+PageReader = Callable[[str], tuple[list[UsageTotal], str | None]]
 
 
 @contextlib.contextmanager
@@ -41,16 +46,38 @@ def list_joining_gaps(store: FirmStore, data_directory: Path | None) -> list[usa
     return store.run(usage_import.list_import_gaps, source)
 
 
-def import_totals(
-    store: FirmStore, source: usage_import.Source, node: str,
-    read_page: Callable[[str], tuple[list[UsageTotal], str | None]],
-) -> Iterator[None]:  # fmt: skip
-    """`read_page` takes a cursor, which is empty at first, and also returns the next one or None."""
+def import_totals(store: FirmStore, source: usage_import.Source, node: str, read_page: PageReader) -> Iterator[None]:
     cursor = store.run(usage_import.start_import, source, node)
     while cursor is not None:
         page, next_cursor = read_page(cursor)
         cursor = store.run(usage_import.import_page, source, cursor, list(map(bound_total, page)), next_cursor)
         yield
+
+
+def finish_import(
+    store: FirmStore, data_directory: Path, source: usage_import.Source, read_page: PageReader,
+    batches: Iterable[usage.Batch],
+) -> Iterator[None]:  # fmt: skip
+    """Add the records and turns after `import_totals`. Then the source may go, because the sent log has a copy.
+
+    The totals come last in that copy, so its size limit drops them last.
+    """
+    sent_usage, has_totals = SentUsage(data_directory), store.is_shared and store.run(usage_import.has_import, source)
+    for writer_id, records, turns in batches:
+        if records := list(map(bound_record, records)):
+            store.run(usage.insert_records, records)
+        if turns := list(map(bound_turn, turns)):
+            store.run(conversations.add_turns, turns)
+        if store.is_shared:
+            sent_usage.append_batch(SentBatch(writer_id, records, turns=turns, is_imported=True))
+        yield
+    cursor = "" if has_totals else None
+    while cursor is not None:
+        page, next_cursor = read_page(cursor)
+        totals, cursor = ImportedTotals(source, cursor, list(map(bound_total, page)), next_cursor), next_cursor
+        sent_usage.append_batch(SentBatch(usage_import.WRITER_ID, totals=totals))
+        yield
+    sent_usage.log.flush_lines()
 
 
 def move_lone_totals(store: FirmStore, data_directory: Path, node: str = "") -> Iterator[None]:
@@ -65,9 +92,7 @@ def move_lone_totals(store: FirmStore, data_directory: Path, node: str = "") -> 
                 if files.is_dead and lone_store.run(usage_import.has_writer, files.writer_id):
                     ship_log(lone_store, files)
         source = lone_store.run(usage_import.describe_source)
-        yield from import_totals(
-            store, source, node, lambda cursor: lone_store.run(usage_import.export_totals, cursor, MAX_BATCH_SIZE)
-        )
+        yield from import_totals(store, source, node, functools.partial(_read_lone_totals, lone_store))
 
 
 def move_lone_usage(store: FirmStore, data_directory: Path) -> Iterator[None]:
@@ -81,13 +106,23 @@ def move_lone_usage(store: FirmStore, data_directory: Path) -> Iterator[None]:
     ):
         if lone_store is None:
             return
-        last_id, last_key = "", None
-        while records := lone_store.run(usage.list_records, last_id, MAX_BATCH_SIZE):
-            store.run(usage.insert_records, list(map(bound_record, records)))
-            last_id = records[-1].decision_id
-            yield
-        while turns := lone_store.run(usage_import.export_turns, last_key, MAX_BATCH_SIZE):
-            store.run(conversations.add_turns, list(map(bound_turn, turns)))
-            last_key = turns[-1].key
-            yield
+        source, read_page = (
+            lone_store.run(usage_import.describe_source),
+            functools.partial(_read_lone_totals, lone_store),
+        )
+        yield from finish_import(store, data_directory, source, read_page, _read_lone_batches(lone_store))
         lone_store.run(usage_import.delete_usage)
+
+
+def _read_lone_totals(lone_store: FirmStore, cursor: str) -> tuple[list[UsageTotal], str | None]:
+    return lone_store.run(usage_import.export_totals, cursor, MAX_BATCH_SIZE)
+
+
+def _read_lone_batches(lone_store: FirmStore) -> Iterator[usage.Batch]:
+    last_id, last_key = "", None
+    while records := lone_store.run(usage.list_records, last_id, MAX_BATCH_SIZE):
+        last_id = records[-1].decision_id
+        yield usage.Batch(usage_import.WRITER_ID, records, ())
+    while turns := lone_store.run(usage_import.export_turns, last_key, MAX_BATCH_SIZE):
+        last_key = turns[-1].key
+        yield usage.Batch(usage_import.WRITER_ID, (), turns)

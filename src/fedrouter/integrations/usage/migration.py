@@ -24,8 +24,8 @@ from fedrouter.formats.usage import Turn, UsageRecord
 from fedrouter.integrations.rules.shared_map import compute_key
 from fedrouter.integrations.usage.bounds import bound_record
 from fedrouter.integrations.usage.call_log import DIRECTORY_NAME, list_directories
-from fedrouter.integrations.usage.joining import import_totals
-from fedrouter.integrations.usage.shipping import add_batch
+from fedrouter.integrations.usage.joining import PageReader, finish_import, import_totals
+from fedrouter.integrations.usage.shipping import add_single_batch
 from fedrouter.router.state.release_lock import check_release
 
 _DATABASE_NAME, _CONVERSATIONS_NAME = "usage.sqlite3", "conversations.v1"
@@ -50,17 +50,12 @@ def migrate_spend(store: FirmStore, data_directory: Path, node: str = "") -> Ite
     with _connect_database(data_directory) as connection:
         records = _read_spools(_list_spools(data_directory))
         if connection is not None:
-            source, totals = _read_database(connection)
-
-            def read_page(cursor: str) -> tuple[list[UsageTotal], str | None]:
-                end = (start := int(cursor or 0)) + _PAGE_ROW_COUNT
-                return merge_totals(totals[start:end]), str(end) if end < len(totals) else None
-
+            source, read_page = _read_database(connection)
             yield from import_totals(store, source, node, read_page)
             statement = "SELECT 1 FROM requests WHERE decision_id = ?"
             records = [entry for entry in records if not connection.execute(statement, (entry.decision_id,)).fetchone()]
     for start in range(0, len(records), _PAGE_ROW_COUNT):
-        add_batch(store, usage.Batch(usage_import.WRITER_ID, records[start : start + _PAGE_ROW_COUNT], ()))
+        add_single_batch(store, data_directory, usage_import.WRITER_ID, records[start : start + _PAGE_ROW_COUNT])
         yield
 
 
@@ -72,9 +67,9 @@ def migrate_records(store: FirmStore, data_directory: Path) -> Iterator[None]:
     yield from migrate_spend(store, data_directory)
     with lock_directory(directory := create_private_directory(data_directory / DIRECTORY_NAME)):
         with _connect_database(data_directory) as connection:
-            for records in _read_pages(connection):
-                store.run(usage.insert_records, records)
-                yield
+            if connection is not None:
+                batches = (usage.Batch(usage_import.WRITER_ID, records, ()) for records in _read_pages(connection))
+                yield from finish_import(store, data_directory, *_read_database(connection), batches)
         # Only the database shows which spooled records it holds, so it goes last.
         for path in (*_list_spools(data_directory), *directory.glob("spend-snapshot.*"), directory / _DATABASE_NAME):
             path.unlink(missing_ok=True)
@@ -129,7 +124,7 @@ def _read_pages(connection: sqlite3.Connection | None) -> Iterator[list[UsageRec
         yield [_convert_record(record) for record in msgspec.convert(page, list[UsageRecord], strict=False)]
 
 
-def _read_database(connection: sqlite3.Connection) -> tuple[usage_import.Source, list[UsageTotal]]:
+def _read_database(connection: sqlite3.Connection) -> tuple[usage_import.Source, PageReader]:
     totals = []
     for month, model, client, matter, *sums in connection.execute("SELECT * FROM totals ORDER BY 1, 2, 3, 4"):
         total = UsageTotal(month, model.removesuffix(_OVERHEAD_SUFFIX), client, matter)
@@ -139,7 +134,12 @@ def _read_database(connection: sqlite3.Connection) -> tuple[usage_import.Source,
     prices = msgspec.json.decode(documents.get("prices", "{}"), type=dict[str, Prices])
     last_ids = [row[0] for row in connection.execute("SELECT decision_id FROM requests ORDER BY rowid DESC LIMIT 1")]
     digest = compute_digest(msgspec.json.encode([totals, last_ids]))
-    return usage_import.Source(digest, last_ids, prices, documents.get("budget")), totals
+
+    def read_page(cursor: str) -> tuple[list[UsageTotal], str | None]:
+        end = (start := int(cursor or 0)) + _PAGE_ROW_COUNT
+        return merge_totals(totals[start:end]), str(end) if end < len(totals) else None
+
+    return usage_import.Source(digest, last_ids, prices, documents.get("budget")), read_page
 
 
 def _list_spools(data_directory: Path) -> list[Path]:

@@ -32,6 +32,8 @@ _HEARTBEAT_SECONDS = 1.5
 _MAX_LOG_DELAY_SECONDS = 0.02
 # Beyond this, the older half of the entries leaves the memory, and is read from the log once the store is back.
 _MAX_PENDING_COUNT = 200_000
+# For a restored store. That is a prompt cache's hour at 5 requests a second, in 6 MB.
+_MAX_SENT_TURN_COUNT = 20_000
 
 _logger = logging.getLogger(__name__)
 
@@ -51,12 +53,14 @@ class Writer:
         self.may_lease = self.is_offline = self.has_renewed = False
         # A call that the store lacks must show as a gap. A lone store's report reads the logs instead.
         self.may_call, self._is_registered = not store.is_shared or has_open_writer(data_directory), False
-        self._log = CallLog(data_directory, self.writer_id, has_reserve=not store.is_shared)
-        self._log.append_entry([LogEntry(0)])
         self._sent_usage = SentUsageQueue(data_directory) if store.is_shared else None
+        flush_copies = self._sent_usage.flush_lines if self._sent_usage else lambda: None
+        self._log = CallLog(data_directory, self.writer_id, not store.is_shared, flush_copies)
+        self._log.append_entry([LogEntry(0)])
         self._pending_entries = collections.deque[LogEntry]()
         # These depend on a prompt, so they stay off this machine's disk.
         self._pending_turns = collections.deque[Turn](maxlen=_MAX_PENDING_COUNT)
+        self._sent_turns = collections.deque[Turn](maxlen=_MAX_SENT_TURN_COUNT)
         self._sequence = self._shipped_sequence = 0
         self._dropped_sequence = 0  # The last entry that only the log has, or 0.
         self._is_renewal_due = self._has_renewal_failed = False
@@ -127,7 +131,8 @@ class Writer:
         with self.mutex:
             state = self._sequence, self._shipped_sequence, erased_set
             is_current = state == self._snapshot_state and not self._log.needs_snapshot
-            if self.is_offline or self._dropped_sequence or is_current:
+            is_sent_log_behind = self._sent_usage is not None and self._sent_usage.is_stalled
+            if self.is_offline or self._dropped_sequence or is_current or is_sent_log_behind:
                 return
             self._log.needs_snapshot = False
             entries = [*self._pending_entries, *self.open_entries.values()]
@@ -221,13 +226,18 @@ class Writer:
             ):
                 return
             batch, start_time = create_batch(self.writer_id, entries), time.monotonic()
-            batch = batch._replace(turns=sorted([*batch.turns, *turns], key=lambda turn: turn.time))
+            all_turns = sorted([*batch.turns, *turns], key=lambda turn: turn.time)
             try:
-                self._store_batch(batch, min(sequence, self._log.durable_sequence), is_complete)
+                self._store_batch(
+                    batch._replace(turns=all_turns), min(sequence, self._log.durable_sequence), is_complete
+                )
             except BaseException:
                 with self.mutex:
                     self._pending_turns.extendleft(reversed(turns))
                 raise
+            self._sent_turns += turns
+            if self._sent_usage and entries:
+                self._sent_usage.append_batch(SentBatch(self.writer_id, batch.records, turns=batch.turns))
             with self.mutex:
                 self._remove_pending_entries(entries[-1].sequence if entries else 0)
                 self._shipped_sequence, self._heartbeat_time = sequence, start_time
@@ -240,6 +250,9 @@ class Writer:
         sequence = self._confirmed_sequence
         if sequence and self._store.run(usage.get_writer_state, self.writer_id)[0] < sequence:
             self._store.run(usage.add_loss, self.writer_id, self._node_name, sequence, self._start_time)
+            with self.mutex:
+                self._pending_turns.extendleft(reversed(self._sent_turns))
+            self._sent_turns.clear()
             if self._sent_usage:
                 self._sent_usage.append_batch(SentBatch(self.writer_id, loss_sequence=sequence))
         self._has_batch_failed = False
@@ -254,8 +267,6 @@ class Writer:
                 usage.add_live_batch, create_batch(self.writer_id, ()), self._node_name, sequence, is_complete
             )
         self._confirmed_sequence, self._has_batch_failed = sequence, False
-        if self._sent_usage and batch.records:
-            self._sent_usage.append_batch(SentBatch(self.writer_id, batch.records))
 
     def _ship_own_log(self) -> None:
         with self.mutex:

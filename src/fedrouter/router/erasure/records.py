@@ -244,6 +244,13 @@ def create_audit_chunk(block: AuditBlock, rows: Array) -> RecordChunk:
     )  # fmt: skip
 
 
+def read_text_digest(line: bytes, decryptor: DigestDecryptor) -> int:
+    """Return that of a feedback row, or 0."""
+    with contextlib.suppress(msgspec.DecodeError):
+        return msgspec.json.decode(line, type=_StoredRow).get_text_digest(decryptor)
+    return 0
+
+
 def read_feedback_ids(data_directory: Path) -> set[str]:
     return {row.query_id for path in list_feedback_files(data_directory) for row, _, _ in _read_rows(path)}
 

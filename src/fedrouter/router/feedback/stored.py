@@ -1,21 +1,27 @@
 """The feedback log in a shared firm store. See journal/grades-in-the-store.md."""
 
 import contextlib
+import functools
 import itertools
 import os
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from pathlib import Path
 
-import msgspec
+import numpy as np
 
-from fedrouter.embedders.text_encryption import DigestEncryptor, get_key_directory
+from fedrouter.embedders.text_digest import find_erased_digests
+from fedrouter.embedders.text_encryption import DigestDecryptor, DigestEncryptor, get_key_directory
 from fedrouter.errors import FedRouterError
 from fedrouter.firm_store import decision_keys, grades
+from fedrouter.firm_store.erasures import load_erasures
 from fedrouter.formats import key_files
 from fedrouter.formats.erasure_log import ErasedSet
-from fedrouter.formats.files import lock_directory, write_file_atomically
+from fedrouter.formats.files import lock_directory
 from fedrouter.formats.identifiers import HASH_PREFIX
+from fedrouter.formats.signatures import compute_digest
 from fedrouter.router.erasure.log import open_erasure_log
+from fedrouter.router.erasure.records import read_text_digest
 from fedrouter.router.feedback.files import (
     FeedbackFiles,
     FeedbackRow,
@@ -29,11 +35,16 @@ from fedrouter.router.feedback.index import StoredEvaluation, parse_row
 from fedrouter.router.feedback.key_directory import KeyDirectory
 from fedrouter.router.feedback.keys import derive_secret_key
 from fedrouter.router.settings import NodeSettings
-from fedrouter.router.shared_store.sent_log import GRADES_DIRECTORY_NAME, SentLog, send_missing_lines
+from fedrouter.router.shared_store.sent_log import (
+    GRADES_DIRECTORY_NAME,
+    SentLog,
+    has_follower,
+    send_missing_lines,
+    send_unless_stored,
+)
 from fedrouter.router.state.retention_clock import get_retention_time, read_clock_offset
 from fedrouter.router.state.shared_state import COORDINATOR_TIME_MS, read_stored_word
 
-_IMPORT_STATE_NAME = "feedback-imported.v1.json"
 _IMPORT_ROW_COUNT = 256
 _REPEAT_SECONDS = 30.0
 
@@ -44,7 +55,7 @@ class StoredFeedback:
     """It has the methods of FeedbackFiles. Any number of nodes may write at once."""
 
     def __init__(self, settings: NodeSettings) -> None:
-        self._store, self._data_directory = settings.store, settings.data_directory
+        self._store, self._data_directory, self._node_name = settings.store, settings.data_directory, settings.name
         self._retention_days, self._erasure_log = (
             settings.feedback_retention_days,
             open_erasure_log(self._data_directory),
@@ -61,16 +72,11 @@ class StoredFeedback:
             return [encode_row(row, encryptor) for row in rows]
 
         def select_sent_lines() -> bytes:
-            """A calibration row is left out, because no erasure entry identifies an unattributed one."""
             erased_set = self._erasure_log.get_erased_set()
-            return b"".join(
-                line + b"\n"
-                for row, line in stored_entries
-                if not (row.query_id.startswith(HASH_PREFIX) or (erased_set and is_row_erased(row, erased_set)))
-            )
+            entries = [entry for entry in stored_entries if not (erased_set and is_row_erased(entry[0], erased_set))]
+            return b"".join(line + b"\n" for _, line in self._omit_erased_calibration_rows(entries, erased_set))
 
         errors, stored_entries = self._add_rows(rows, encode_rows)
-        self._sent_log.append_lines(select_sent_lines)
         with contextlib.suppress(OSError):
             if key and key != self._saved_key:
                 key_files.save_key(get_key_directory(self._data_directory), key)
@@ -78,6 +84,8 @@ class StoredFeedback:
             if (day_index := time.time() // 86_400) != self._marked_day_index:
                 mark_recent_feedback(self._data_directory)
                 self._marked_day_index = day_index
+        if has_follower(self._data_directory):
+            self._sent_log.append_lines(select_sent_lines)
         return errors
 
     def read_lines(self) -> Iterator[bytes]:
@@ -85,23 +93,24 @@ class StoredFeedback:
             yield from map(str.encode, self._store.run(grades.read_chunk, chunk).values())
 
     def import_files(self) -> None:
-        """Copy the rows that the node wrote before it had this store. The files stay until they expire."""
+        """Copy the rows that the node wrote before it had this store. The files stay until they expire.
+
+        The store records which files it has, so one from a backup gets them again.
+        """
         if list_feedback_files(self._data_directory):
             FeedbackFiles(self._data_directory, self._retention_days).delete_expired_files()
         if not (paths := list_feedback_files(self._data_directory)):
             return
-        state_path, store_id = self._data_directory / _IMPORT_STATE_NAME, self._store.get_store_id()
         with lock_directory(paths[0].parent):
-            sizes: dict[str, int] = {}
-            with contextlib.suppress(FileNotFoundError, msgspec.DecodeError):
-                sizes = msgspec.json.decode(state_path.read_bytes(), type=dict[str, int])
             for path in paths:
-                if sizes.get(key := f"{store_id} {path.name}") != (size := os.path.getsize(path)):
-                    write_time = path.stat().st_mtime + read_clock_offset(self._data_directory, path.name)
-                    with path.open("rb") as file:
-                        self._import_rows(_parse_lines(file), write_time)
-                    sizes[key] = size
-                    write_file_atomically(state_path, msgspec.json.encode(sizes))
+                status = path.stat()
+                file_id = compute_digest(os.fsencode(f"{self._node_name}\0{path.resolve()}\0{status.st_ino}"))
+                send_unless_stored(self._store, file_id, status.st_size, functools.partial(self._import_file, path))
+
+    def _import_file(self, path: Path) -> None:
+        write_time = path.stat().st_mtime + read_clock_offset(self._data_directory, path.name)
+        with path.open("rb") as file:
+            self._import_rows(_parse_lines(file), write_time)
 
     def send_missing_rows(self) -> None:
         """Give the store the node's rows that it has confirmed and lost."""
@@ -120,7 +129,20 @@ class StoredFeedback:
             self._import_page(page, write_time)
 
     def _import_page(self, entries: Sequence[_Entry], write_time: float) -> None:
+        if any(row.query_id.startswith(HASH_PREFIX) for row, _ in entries):
+            erased_set = ErasedSet([*self._store.run(load_erasures), *self._erasure_log.read_entries()])
+            entries = self._omit_erased_calibration_rows(entries, erased_set)
         self._add_rows([row for row, _ in entries], lambda _: [line for _, line in entries], write_time)
+
+    def _omit_erased_calibration_rows(self, entries: Sequence[_Entry], erased_set: ErasedSet) -> Sequence[_Entry]:
+        """An erasure identifies an unattributed one only by its text."""
+        indices = [index for index, (row, _) in enumerate(entries) if row.query_id.startswith(HASH_PREFIX)]
+        if not (indices and erased_set):
+            return entries
+        decryptor = DigestDecryptor(key_files.load_keys(get_key_directory(self._data_directory)))
+        digests = np.array([read_text_digest(entries[index][1], decryptor) for index in indices], np.uint64)
+        erased_indices = set(itertools.compress(indices, find_erased_digests(erased_set, digests)))
+        return [entry for index, entry in enumerate(entries) if index not in erased_indices]
 
     def _add_rows(
         self, rows: Sequence[FeedbackRow | StoredEvaluation], encode_rows: Callable[[Callable[[], bytes]], list[bytes]],

@@ -23,6 +23,7 @@ from fedrouter.firm_store.core import FirmStore
 from fedrouter.firm_store.sent_logs import Position
 from fedrouter.formats.files import create_private_directory
 from fedrouter.router.state.locks import hold_lock, open_private_file
+from fedrouter.router.state.release_lock import STATE_FILE_NAME
 from fedrouter.router.state.retention_clock import get_retention_time
 from fedrouter.router.storage.log_files import delete_expired_file, flush_file, write_content
 
@@ -62,8 +63,16 @@ class SentLog:
                 with self._open_file() as file, hold_lock(file):
                     write_content(file, self._offset - self._file_offset, memoryview(content := create_lines()))
                 self._offset += len(content)
+                self._unflushed_paths.add(self._get_path())
             except (FedRouterError, OSError):
                 self.skip_lines()
+
+    def flush_lines(self) -> None:
+        """Make the appended lines durable, unless the disk fails. Another thread may append meanwhile."""
+        for path in list(self._unflushed_paths):
+            self._unflushed_paths.discard(path)
+            with contextlib.suppress(OSError), FileIO(path) as file:
+                flush_file(file)
 
     def skip_lines(self) -> None:
         """Leave a hole for lines that are not appended. The offset is beyond any part of a failed write."""
@@ -73,14 +82,23 @@ class SentLog:
     def _start_stream(self) -> None:
         self._process_id, self._mutex, self._stream_id = os.getpid(), threading.Lock(), secrets.token_hex(16)
         self._offset = self._file_offset = 0
-        self._rotation_time = 0.0
+        self._rotation_time, self._unflushed_paths = 0.0, set[str]()
+
+    def _get_path(self) -> str:
+        return f"{self._directory}/{self._stream_id}-{self._file_offset}.jsonl"
 
     def _open_file(self) -> FileIO:
         if time.monotonic() < self._rotation_time and self._offset - self._file_offset < _MAX_FILE_SIZE:
             with contextlib.suppress(FileNotFoundError):
-                return FileIO(f"{self._directory}/{self._stream_id}-{self._file_offset}.jsonl", "r+")
+                return FileIO(self._get_path(), "r+")
         self._file_offset, self._rotation_time = self._offset, time.monotonic() + _MAX_FILE_SECONDS
-        return open_private_file(create_private_directory(self._directory) / f"{self._stream_id}-{self._offset}.jsonl")
+        create_private_directory(self._directory)
+        return open_private_file(Path(self._get_path()))
+
+
+def has_follower(data_directory: Path) -> bool:
+    """Only a node erases and expires sent logs. A calibration can have a directory of its own."""
+    return (data_directory / STATE_FILE_NAME).exists()
 
 
 def list_sent_files(directory: Path) -> list[SentFile]:
@@ -107,6 +125,14 @@ def _delete_old_files(directory: Path, expiry_time: float) -> None:
             delete_expired_file(path, lambda _: True)
         elif status.st_mtime < expiry_time:
             delete_expired_file(path, lambda status: status.st_mtime < expiry_time)
+
+
+def send_unless_stored(store: FirmStore, stream_id: str, size: int, send_content: Callable[[], None]) -> None:
+    """Call `send_content` for a whole file of `size` bytes, unless the store has recorded that size."""
+    if store.run(sent_logs.get_offsets, [stream_id]).get(stream_id) != size:
+        _, token = store.run(sent_logs.start_advance, stream_id)
+        send_content()
+        store.run(sent_logs.finish_advance, stream_id, token, Position(size))
 
 
 def send_missing_lines(store: FirmStore, directory: Path, send_lines: LineSender) -> None:

@@ -1,0 +1,175 @@
+"""What a shared store from a backup gets back beside a running worker's usage records."""
+
+import asyncio
+import contextlib
+import multiprocessing
+import os
+import random
+import signal
+import time
+from unittest import mock
+
+import pytest
+from msgspec.structs import replace
+
+from fedrouter.firm_store import conversations, usage
+from fedrouter.firm_store.core import FirmStore
+from fedrouter.firm_store.membership import SHARED_MARKER_NAME, write_marker
+from fedrouter.formats.erasure_log import create_erasure_entry
+from fedrouter.formats.usage import Turn, get_month
+from fedrouter.integrations.usage import joining
+from fedrouter.integrations.usage.call_log import CallLog, LogEntry, open_logs
+from fedrouter.integrations.usage.reading import list_gaps, move_earlier_usage, ship_logs
+from fedrouter.integrations.usage.recorder import UsageRecorder
+from fedrouter.router.erasure.follower import finish_erasures
+from fedrouter.router.erasure.log import append_erasures
+from fedrouter.router.shared_store import sent_log
+from fedrouter.router.shared_store.sent_usage import SentBatch, SentUsage, redact_sent_usage, send_missing_usage
+from tests.support.cluster import wait_until
+from tests.support.firm_store import save_store_backup
+from tests.support.usage import commit_records, create_record, list_monthly_totals, write_records
+
+pytestmark = pytest.mark.replicated
+
+
+@pytest.fixture
+def store(postgres_database_url):
+    with FirmStore(postgres_database_url) as store:
+        store.run(usage.get_store_time)
+        store.run(conversations.find_turns, [1])
+        yield store
+
+
+def send_everything(store, data_directory):
+    ship_logs(store, data_directory)
+    send_missing_usage(store, data_directory, "node")
+
+
+def read_spend(store):
+    return store.run(usage.get_spend, get_month(time.time())).get("firm", 0)
+
+
+def create_turn(key, model="small"):
+    return Turn(key, model, 10, 0, time.time(), int(time.time()) + 3600)
+
+
+def read_models(store):
+    return {key: turn.model for key, turn in store.run(conversations.find_turns, [1, 2]).items()}
+
+
+def test_restored_store_gets_back_its_conversations(store, postgres_database_url, tmp_path):
+    with contextlib.closing(UsageRecorder(store, tmp_path, "node")) as recorder:
+        recorder.append_turns([create_turn(1, "earlier")], [])
+        commit_records(recorder)
+        restore_store = save_store_backup(postgres_database_url)
+        recorder.append_turns([create_turn(1), create_turn(2)], [])
+    restore_store()
+    send_everything(store, tmp_path)
+    assert read_models(store) == {1: "small", 2: "small"}
+
+
+def test_turn_that_depends_on_a_prompt_returns_from_memory(store, postgres_database_url, tmp_path):
+    restore_store = save_store_backup(postgres_database_url)
+    with contextlib.closing(UsageRecorder(store, tmp_path, "node")) as recorder:
+        recorder.append_turns([create_turn(1)], [create_turn(2, "secret")])
+        writer = recorder.start_syncing()
+        wait_until(lambda: store.run(usage.get_writer_state, writer.writer_id)[0])
+        commit_records(recorder)
+        # A restore takes longer than a heartbeat, or fails one.
+        with mock.patch.object(writer, "_ship_entries", side_effect=OSError):
+            wait_until(lambda: writer.is_offline)
+            restore_store()
+            writer._has_batch_failed = True
+        wait_until(lambda: read_models(store).get(2))
+    assert not [path for path in tmp_path.rglob("*") if path.is_file() and b"secret" in path.read_bytes()]
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_restored_store_gets_back_the_usage_of_a_node_that_joined_later(
+    store, postgres_database_url, tmp_path, monkeypatch, seed
+):
+    """A backup is taken after each step of the join. Each cost is a power of two, so a sum shows which ones count."""
+    monkeypatch.setattr(joining, "MAX_BATCH_SIZE", 2)
+    records = [create_record(f"d-{index}", 2.0**index, client=name) for index, name in enumerate(["Acme", "Roe", "Co"])]
+    with FirmStore(None, tmp_path) as lone_store:
+        write_records(lone_store, tmp_path, records)
+        lone_store.run(conversations.add_turns, [create_turn(1)])
+    write_marker(tmp_path / SHARED_MARKER_NAME, store.get_store_id())
+    restores = [save_store_backup(postgres_database_url)]
+    restores += [save_store_backup(postgres_database_url) for _ in move_earlier_usage(store, tmp_path)] if seed else []
+    ship_logs(store, tmp_path)
+    append_erasures(tmp_path, [create_erasure_entry({"client": ["Acme"]})])
+    finish_erasures(tmp_path)
+    assert not [path for path in tmp_path.glob("sent-*/*") if b"Acme" in path.read_bytes()]
+    for restore_store in random.Random(seed).sample(restores, min(len(restores), 3)):
+        restore_store()
+        send_everything(store, tmp_path)
+        assert read_spend(store) == sum(total.cost for total in list_monthly_totals(None, postgres_database_url)) == 7
+        assert len(store.run(usage.list_records, "", 9)) == 3 and read_models(store) == {1: "small"}
+        assert not list_gaps(store, tmp_path, get_month(time.time()))
+
+
+def test_erasure_does_not_lengthen_a_line(store, tmp_path):
+    """The cost is an integer, which a typed decoder would write again as 2.0."""
+    sent_usage = SentUsage(tmp_path)
+    for index, client in enumerate("AB"):
+        sent_usage.append_batch(SentBatch("writer", [create_record(f"d-{index}", 2, client=client)]))
+    assert redact_sent_usage(tmp_path, create_erasure_entry({"client": ["A"]})) == 1
+    send_everything(store, tmp_path)
+    assert read_spend(store) == 4
+
+
+def answer_and_die(store_url, data_directory):
+    async def answer():
+        recorder.start_call(replace(create_record("d-0", 0.5), is_estimate=True))
+        await recorder.wait_until_logged()
+        recorder.append_record(create_record("d-0", 2.0))
+        await recorder.flush_records()
+        os.kill(os.getpid(), signal.SIGKILL)
+
+    commit_records(recorder := UsageRecorder(FirmStore(store_url), data_directory, "node"))
+    asyncio.run(answer())
+
+
+@pytest.mark.parametrize("is_recovered_first", [False, True])
+def test_restored_store_gets_back_the_last_usage_of_a_killed_worker(
+    store, postgres_database_url, tmp_path, is_recovered_first
+):
+    restore_store = save_store_backup(postgres_database_url)
+    process = multiprocessing.get_context("fork").Process(target=answer_and_die, args=(postgres_database_url, tmp_path))
+    process.start()
+    process.join()
+    assert (process.exitcode, read_spend(store)) == (-signal.SIGKILL, 2)
+    if is_recovered_first:
+        ship_logs(store, tmp_path)
+    restore_store()
+    send_everything(store, tmp_path)
+    assert read_spend(store) == 2
+
+
+def test_record_that_a_power_loss_took_from_the_sent_log_is_copied_again(store, postgres_database_url, tmp_path):
+    restore_store, record = save_store_backup(postgres_database_url), create_record("d-0", 2.0)
+    (log := CallLog(tmp_path, "writer")).append_entry(LogEntry(1, record))
+    log.close(should_delete=False)
+    store.run(usage.add_live_batch, usage.Batch("writer", [record], ()), "node", 1, True)
+    ship_logs(store, tmp_path)
+    restore_store()
+    send_everything(store, tmp_path)
+    assert read_spend(store) == 2
+
+
+def test_call_log_keeps_a_record_until_the_sent_log_is_flushed(store, tmp_path):
+    def has_logged_records():
+        with open_logs(tmp_path) as logs:
+            return any(entry.record for files in logs for entry in files.read_entries())
+
+    results = []
+    with (
+        mock.patch.object(sent_log, "flush_file", lambda _: results.append(has_logged_records())),
+        contextlib.closing(UsageRecorder(store, tmp_path, "node")) as recorder,
+    ):
+        recorder.start_call(create_record("d-0", 2.0))
+        asyncio.run(recorder.wait_until_logged())
+        recorder.append_record(create_record("d-0", 2.0))
+        wait_until(lambda: not has_logged_records())
+        assert results[:1] == [True]
