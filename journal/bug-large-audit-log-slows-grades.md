@@ -10,6 +10,6 @@ The files were hard links to one small segment. Each rate is one run of 400 grad
 **Fix.** The feedback log keeps each stream's listing, and repeats it only if that does not lead to the record. The rates are then 559 with 58,000 files and 670 with 64.
 Larger segments were the other option. Each worker's open segment could then take 256 MiB of a small disk.
 
-**Cost.** The listings of the graded streams stay in memory. A short ID that the node lacks or has erased still costs a listing, of up to 0.2 s at that size.
+**Cost.** The listings of the graded streams stay in memory. [Another fix](bug-unknown-short-id-lists-the-audit-log.md) covers the IDs that the node lacks or has erased.
 
 **Test.** `test_grade_by_short_id_lists_the_audit_directory_only_for_a_new_segment`.

@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
 
+from fedrouter.client.erasure.erase import list_text_entries, record_log_texts
 from fedrouter.client.grade_copy import fetch_grades, read_directory_id, register_directory
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.errors import RetryLaterError
@@ -19,11 +20,14 @@ _WAIT_INTERVAL_SECONDS = 0.2
 
 def erase_client_copies(store: FirmStore, store_url: str, state_directory: Path) -> bool:
     """Return False, and change nothing, while the store has an incomplete erasure or a run holds the directory."""
-    entries = store.run(erasures.load_erasures)
+    entries = store.run(erasures.load_erasures, needs_texts=False)
     if store.run(erasures.count_incomplete_erasures):
         return False
     try:
-        with LedgerStore(state_directory, store_url).hold_lock():
+        with (ledger_store := LedgerStore(state_directory, store_url)).hold_lock():
+            if entries and ledger_store.ledger_path.exists():  # The log may be readable only on this machine.
+                record_log_texts(ledger_store)
+                erasures.save_erasures(store, list_text_entries(state_directory))
             fetch_grades(store, state_directory)
             if entries and (path := state_directory / BLEND_FILE_NAME).exists():
                 erase_blend_rows(path, merge_entries(entries), BlendFilter(), dry_run=False)
@@ -37,7 +41,8 @@ def erase_client_copies(store: FirmStore, store_url: str, state_directory: Path)
 
 def wait_for_clients(store: FirmStore, store_url: str, own_directory: Path | None, timeout_seconds: float) -> list[str]:
     """Return the names of the state directories that still lack an erasure. Update those on this machine."""
-    erasure_count, deadline = _count_new_entries(store.run(erasures.load_erasures)), time.monotonic() + timeout_seconds
+    erasure_count = _count_new_entries(store.run(erasures.load_erasures, needs_texts=False))
+    deadline = time.monotonic() + timeout_seconds
     while True:
         names, may_catch_up = set[str](), False
         for entry in store.run(clients.list_directories):

@@ -51,7 +51,7 @@ class ErasureSender:
         """Try every node, then raise the first error."""
         if (signature := get_file_signature(self._log.path)) != self._cache[0]:
             # Any other entry holds unkeyed digests of texts, which would confirm a guess of them.
-            entries = (entry for entry in self._log.read_entries() if entry.identifiers or entry.text_fingerprints)
+            entries = (entry for entry in self._log.read_entries() if entry.identifiers or entry.texts)
             self._cache = signature, {entry.erasure_id: entry for entry in entries}
         senders: list[Callable[[], None]] = [
             functools.partial(self._send_to_directory, path) for path in self._list_directories()

@@ -16,8 +16,14 @@ from msgspec.structs import replace
 
 from fedrouter.cli.client_copies import wait_for_clients
 from fedrouter.cli.firm_blocks import report_silent_nodes
-from fedrouter.client.erasure.erase import ErasureReport, Identifiers, erase_rows, find_unmatched_identifiers
-from fedrouter.client.erasure.erased_queries import ErasedQueries, add_ledger_texts
+from fedrouter.client.erasure.erase import (
+    ErasureReport,
+    Identifiers,
+    erase_rows,
+    find_unmatched_identifiers,
+    list_text_entries,
+)
+from fedrouter.client.erasure.erased_queries import ErasedQueries, RecordSignatures, add_ledger_texts
 from fedrouter.client.grade_copy import fetch_grades, get_copy_directory
 from fedrouter.client.ledger.state import Ledger
 from fedrouter.client.ledger.store import LedgerStore
@@ -38,6 +44,7 @@ from fedrouter.formats.erasure_log import (
 )
 from fedrouter.formats.files import BLEND_FILE_NAME, create_private_directory
 from fedrouter.formats.identifiers import Identifier
+from fedrouter.integrations.gateway.key_copy import update_key_copies
 from fedrouter.integrations.usage.erasure import UsageFiles
 from fedrouter.integrations.usage.reading import has_answer_record
 from fedrouter.numerics.arrays import Array
@@ -143,24 +150,26 @@ class FirmErasure:
         # An earlier erasure has removed the labels that linked these decisions, perhaps without the ledger.
         entries = [other for path in self.data_directories for other in open_erasure_log(path).read_entries()]
         entries += self._shared_store.run(load_erasures) if self._shared_store else []
-        recorded = _merge_related_entries(entry, entries)
-        entry = entry.add_decisions(recorded.decision_digests, recorded.decision_ids)
-        entry = entry.add_texts(recorded.text_fingerprints, recorded.text_keys)
+        entry = functools.reduce(ErasureEntry.add_links, _list_related_entries(entry, entries), entry)
+        del entries  # They can be large.
         usage_stores = [UsageFiles(self._open_store(path), path) for path in self.data_directories]
         entry = resolve_links(entry, [*self._list_local_records(), *self._list_stored_records(), *usage_stores])
         # A node that already holds the store's lease may redact these, once the ledger has the erasure.
-        embeddings = [rows for store in self._list_record_stores() for rows in store.read_embeddings(entry)]
+        signatures = RecordSignatures(self._load_ledger())
+        for store in self._list_record_stores():
+            for embeddings in store.read_embeddings(entry):
+                signatures.add_embeddings(embeddings)
         report, copies = self._erase_ledger_rows(identifiers, entry), None
         own_paths = self.state_directory.glob(BLEND_FILE_NAME) if self.state_directory else ()
         blend_paths = list({path.resolve(): path for path in (*own_paths, *self.blend_paths)}.values())
         if self.data_directories or self.store_url or blend_paths:
-            report, copies = self._erase_copies(identifiers, entry, report, blend_paths, embeddings)
+            report, copies = self._erase_copies(identifiers, entry, report, blend_paths, signatures)
         if self.state_directory and not self.dry_run:
             delete_partial_files(self.state_directory, BLEND_FILE_NAME)
             FeedbackStore(get_copy_directory(self.state_directory)).redact_records(entry)
             if self._shared_store and get_copy_directory(self.state_directory).exists():  # For unattributed rows.
                 fetch_grades(self._shared_store, self.state_directory)
-        if not report.query_count and not entry.decision_digests and copies in (None, CopyReport()):
+        if not report.query_count and not entry.has_links() and copies in (None, CopyReport()):
             raise NotFoundError(
                 "no row of the ledger or record of a node has one of these identifiers; check their spelling and "
                 "the log's query_id, client and matter columns"
@@ -194,29 +203,32 @@ class FirmErasure:
         stored_records = (store for store in self._list_stored_records() if isinstance(store, RecordStore))
         return [*self._list_local_records(), *stored_records]
 
+    def _load_ledger(self) -> Ledger:
+        if self.state_directory is None:
+            return Ledger()
+        (store := LedgerStore(self.state_directory, self.store_url, self.credentials)).fetch_ledger()
+        if not store.ledger_path.exists():  # `erase_rows` refuses this.
+            return Ledger()
+        with store.hold_lock():
+            return store.load_ledger()
+
     def _erase_ledger_rows(self, identifiers: Identifiers, entry: ErasureEntry) -> ErasureReport:
         if self.state_directory is None:
             return ErasureReport()
         return erase_rows(
             self.state_directory, identifiers, self.credentials, dry_run=self.dry_run,
-            cache_directory=self.cache_directory, decision_hashes=entry.decision_digests,
-            decision_ids=entry.decision_ids, text_fingerprints=entry.text_fingerprints, text_keys=entry.text_keys,
-            store_url=self.store_url,
+            cache_directory=self.cache_directory, links=entry, store_url=self.store_url,
         )  # fmt: skip
 
     def _erase_copies(
         self, identifiers: Identifiers, entry: ErasureEntry, report: ErasureReport, blend_paths: Sequence[Path],
-        erased_embeddings: Sequence[Array],
+        signatures: RecordSignatures,
     ) -> tuple[ErasureReport, CopyReport]:  # fmt: skip
-        ledger = Ledger()
-        if self.state_directory:
-            with (ledger_store := LedgerStore(self.state_directory, self.store_url)).hold_lock():
-                ledger = ledger_store.load_ledger()
+        ledger = self._load_ledger()
         queries = ErasedQueries(ledger, ErasedSet([ErasureEntry(identifiers=entry.identifiers)]))
         has_match = find_unmatched_identifiers(ledger, identifiers) != find_unmatched_identifiers(Ledger(), identifiers)
-        for embeddings in erased_embeddings:
-            queries.add_embeddings(embeddings)
-            has_match = True
+        has_match |= bool(signatures.list_spaces())
+        queries.add_signatures(signatures)
         unattributed = self._find_unattributed_records(entry, queries)
         if erase_unattributed := self.confirm_unattributed(unattributed):
             entry = entry.add_decisions(unattributed.decision_digests, unattributed.all_decision_ids)
@@ -263,9 +275,10 @@ class FirmErasure:
             sum(erase_blend_rows(path, entry, blend_filter, dry_run=True) for path in blend_paths) or counts["blend"],
         )
         if not self.dry_run:
+            entries = [entry, *(list_text_entries(self.state_directory) if self.state_directory else ())]
             for path in self.data_directories:
-                append_erasures(path, [entry])
-            entries, shared_store = [entry], self._shared_store
+                append_erasures(path, entries)
+            shared_store = self._shared_store
             if shared_store and not shared_store.run(find_missing_ids, [entry.erasure_id]):
                 entries.append(entry.create_repeat())
             for firm_store in self._firm_stores:
@@ -277,6 +290,9 @@ class FirmErasure:
             for firm_store in self._firm_stores:
                 own_records = stored_records if self._shared_store else list_stored_records(firm_store)
                 apply_stored_erasures(firm_store, entries, own_records)
+            for path in self.data_directories:
+                if self._shared_store or (path / STORE_FILE_NAME).exists():
+                    update_key_copies(self._open_store(path), path)
         matched_identifiers = {identifier for _, match in matches for identifier in match.identifiers}
         unmatched_count = len(find_unmatched_identifiers(ledger, identifiers, matched_identifiers))
         return replace(report, unmatched_identifier_count=unmatched_count), copies
@@ -286,7 +302,7 @@ class FirmErasure:
             return find_unattributed_records(self._list_record_stores(), entry, queries.match_records)
         template = LedgerStore(self.state_directory).ledger_path
         log = ErasureLog(self.state_directory / _UNANSWERED_DIRECTORY_NAME, template)
-        known_digests = _merge_related_entries(entry, log.read_entries()).decision_digests
+        known_digests = merge_entries(_list_related_entries(entry, log.read_entries())).decision_digests
         records = find_unattributed_records(self._list_record_stores(), entry, queries.match_records, known_digests)
         if records.decision_digests and not self.dry_run:
             create_private_directory(log.path.parent)
@@ -296,7 +312,7 @@ class FirmErasure:
         return records
 
 
-def _merge_related_entries(entry: ErasureEntry, other_entries: Sequence[ErasureEntry]) -> ErasureEntry:
-    """Merge those `other_entries` that name one of the identifiers of `entry`."""
+def _list_related_entries(entry: ErasureEntry, other_entries: Sequence[ErasureEntry]) -> list[ErasureEntry]:
+    """Return those `other_entries` that name one of the identifiers of `entry`."""
     identifiers = entry.identifiers | {Identifier("untyped", digest) for _, digest in entry.identifiers}
-    return merge_entries([other for other in other_entries if other.identifiers & identifiers])
+    return [other for other in other_entries if other.identifiers & identifiers]

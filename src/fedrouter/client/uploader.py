@@ -11,6 +11,7 @@ from pathlib import Path
 
 import msgspec
 
+from fedrouter.client.erasure.log_location import record_log_location
 from fedrouter.client.ledger.discarded_rows import Periods
 from fedrouter.client.ledger.release_records import save_release_inputs, set_record_directory
 from fedrouter.client.ledger.state import Ledger, LedgerHeader, Release
@@ -108,6 +109,7 @@ def upload_log(
     ):
         _catch_up_ledger(session, log, log_config, settings)
         source = open_source(log, log_config, session.store)
+        record_log_location(session.store, log, log_config)
         if isinstance(source, FileLogSource):
             source.fills_sample = prepare_blend
         for _ in range(_MAX_ATTEMPT_COUNT):

@@ -53,10 +53,10 @@ def get_default_cache_directory() -> Path:
     return Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "fedrouter"
 
 
-def list_cache_identifiers(erased_set: ErasedSet) -> dict[int, int]:
-    """Return each value under which the cache can have recorded an erased identifier, and that identifier's digest."""
-    values = {digest ^ QUERY_ID_MASK: digest for digest in erased_set.get_digests("query_id")}
-    return values | {digest: digest for digest in erased_set.all_digests}
+def list_cache_identifiers(erased_set: ErasedSet) -> Iterator[int]:
+    """Yield each value under which the cache can have recorded an erased identifier."""
+    yield from erased_set.all_digests
+    yield from (digest ^ QUERY_ID_MASK for digest in erased_set.query_id_digests)
 
 
 def read_cached_embeddings(

@@ -123,7 +123,7 @@ def find_erased_digests(erased_set: ErasedSet, digests: Array) -> NDArray[np.boo
     is_erased = np.zeros(len(digests), np.bool_)
     if fingerprints := erased_set.text_fingerprints:
         for values in (digests, *(apply_digest_key(digests, key) for key in erased_set.text_keys)):
-            is_erased |= np.fromiter(map(fingerprints.__contains__, values.tolist()), np.bool_, len(values))
+            is_erased |= fingerprints.find_members(values)
     return is_erased
 
 

@@ -3,13 +3,13 @@
 Each chunk has *index keys*, such as its labels, by which an erasure finds it.
 """
 
-import bisect
 import itertools
 from collections.abc import Callable, Collection, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 from sqlalchemy import (
     BigInteger,
     Boolean,
@@ -168,16 +168,20 @@ def find_chunks(connection: Connection, keys: Collection[int]) -> dict[str, set[
 
 
 @TOPIC.procedure("read", LONG_TIMEOUT_SECONDS)
-def locate_offsets(connection: Connection, offsets_by_name: Mapping[str, Collection[int]]) -> dict[str, set[int]]:
-    """Return the starts of the chunks that hold the offsets, by segment."""
+def locate_offsets(connection: Connection, ranges_by_name: Mapping[str, NDArray[np.int64]]) -> dict[str, set[int]]:
+    """Return the starts of the chunks that overlap the ascending, disjoint ranges [n, 2] of offsets, by segment."""
     starts_by_name: dict[str, list[int]] = {}
-    is_selected = bulk.is_in_index(connection, _chunks.c.name, offsets_by_name)
+    is_selected = bulk.is_in_index(connection, _chunks.c.name, ranges_by_name)
     for name, start in sorted(connection.execute(select(_chunks.c.name, _chunks.c.start).where(is_selected)).all()):
         starts_by_name.setdefault(name, []).append(start)
     return {
-        name: {starts[bisect.bisect(starts, offset) - 1] for offset in offsets_by_name[name]}
-        for name, starts in starts_by_name.items()
+        name: _select_overlapping(np.array(starts), ranges_by_name[name]) for name, starts in starts_by_name.items()
     }
+
+
+def _select_overlapping(starts: NDArray[np.int64], ranges: NDArray[np.int64]) -> set[int]:
+    begun_counts = np.append(ranges[:, 0].searchsorted(starts[1:]), len(ranges))
+    return set(starts[begun_counts > ranges[:, 1].searchsorted(starts, "right")].tolist())
 
 
 @TOPIC.procedure("read", LONG_TIMEOUT_SECONDS)

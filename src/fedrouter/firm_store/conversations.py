@@ -4,17 +4,18 @@ from collections.abc import Collection, Sequence
 
 import msgspec
 from msgspec.structs import astuple
-from sqlalchemy import BigInteger, Column, Connection, Double, Engine, Table, Text, delete, select
+from sqlalchemy import BigInteger, Column, Connection, Double, Engine, Table, Text, cast, delete, func, select
 
 from fedrouter.firm_store import bulk
 from fedrouter.firm_store.topic import LONG_TIMEOUT_SECONDS, Script, Topic
 from fedrouter.formats.erasure_log import ErasedSet
-from fedrouter.formats.identifiers import hash_short_decision_ids
-from fedrouter.formats.usage import Turn
+from fedrouter.formats.identifiers import parse_labels
+from fedrouter.formats.usage import LabeledTurn, Turn
 
 TOPIC = Topic("conversations")
 # A request waits for the lookup, and can do without it.
 LOOKUP_TIMEOUT_SECONDS = 1.5
+_STREAM_ID_LENGTH = 20
 
 turns = Table(
     "conversation_turns",
@@ -38,6 +39,7 @@ _LOOKUP = (
     f"SELECT json_agg(json_build_array({', '.join(turns.c.keys())})) FROM {turns.name} "
     "WHERE key = ANY(CAST(%s AS BIGINT[]))"
 )
+_COLUMN_COUNT = len(turns.c)
 _decode_turns = msgspec.json.Decoder(list[Turn]).decode
 
 
@@ -56,7 +58,8 @@ def add_missing_turns(connection: Connection, new_turns: Sequence[Turn]) -> None
 
 def create_turn_insert(new_turns: Sequence[Turn]) -> bulk.Insert:
     turns_by_key = {turn.key: turn for turn in new_turns}
-    return bulk.Insert(turns, sorted(map(astuple, turns_by_key.values())), _REPLACE_OLDER)
+    rows = sorted(astuple(turn)[:_COLUMN_COUNT] for turn in turns_by_key.values())
+    return bulk.Insert(turns, rows, _REPLACE_OLDER)
 
 
 @TOPIC.procedure("read", LOOKUP_TIMEOUT_SECONDS)
@@ -76,11 +79,23 @@ find_turns.create_script = _create_lookup_script
 
 
 def omit_erased_turns(new_turns: Sequence[Turn], erased_set: ErasedSet) -> Sequence[Turn]:
-    """An answer can end after the erasure of its decision."""
-    if not (erased_digests := erased_set.get_digests("query_id")):
-        return new_turns
-    digests = hash_short_decision_ids([turn.decision_id for turn in new_turns])
-    return [turn for turn, digest in zip(new_turns, digests, strict=True) if digest not in erased_digests]
+    """An answer can end after the erasure of its decision, and a later request can have an erased label."""
+    return [turn for turn in new_turns if not _is_erased(turn, erased_set)] if erased_set else new_turns
+
+
+def _is_erased(turn: Turn, erased_set: ErasedSet) -> bool:
+    if isinstance(turn, LabeledTurn) and erased_set.has_labels(parse_labels(turn.client, turn.matter)):
+        return True
+    return bool(turn.decision_id) and erased_set.has_query_id(turn.decision_id)
+
+
+@TOPIC.procedure("read", LONG_TIMEOUT_SECONDS)
+def find_first_sequences(connection: Connection) -> dict[str, int]:
+    """Return, by stream, the lowest sequence number among the turns' decisions. This scans the table."""
+    stream_id = func.substr(turns.c.decision_id, 1, _STREAM_ID_LENGTH).label("stream_id")
+    sequence = cast(func.substr(turns.c.decision_id, _STREAM_ID_LENGTH + 2), BigInteger)
+    statement = select(stream_id, func.min(sequence)).where(turns.c.decision_id != "").group_by("stream_id")
+    return {row[0]: row[1] for row in connection.execute(statement)}
 
 
 @TOPIC.procedure("read", LONG_TIMEOUT_SECONDS)

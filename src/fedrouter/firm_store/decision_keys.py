@@ -40,13 +40,13 @@ def add_decision_key(connection: Connection, key: KeyTree, applied_erasure_count
     """
     if key.key_id not in list_key_ids(connection):
         if key.is_erasable and erasures.count_erasures(connection) != applied_erasure_count:
-            key = key.apply_erasures(erasures.load_erasures(connection))
+            key = key.apply_erasures(erasures.load_erasures(connection, needs_texts=False))
         content = encode_key_tree(key)
         connection.execute(insert(_trees).values(key_id=key.key_id, is_erasable=key.is_erasable, content=content))
 
 
 def share_decision_key(store: FirmStore, key: KeyTree) -> None:
-    entries = store.run(erasures.load_erasures)
+    entries = store.run(erasures.load_erasures, needs_texts=False)
     store.run(add_decision_key, key.apply_erasures(entries), len(entries))
 
 
@@ -56,7 +56,8 @@ def provide_erasable_key(connection: Connection) -> KeyTree:
     statement = select(_trees.c.content).where(_trees.c.is_erasable).order_by(_trees.c.key_id).limit(1)
     if connection.scalar(statement) is None:
         # A new key has encrypted none of the erased decisions.
-        entries = [ErasureEntry(identifiers=entry.identifiers) for entry in erasures.load_erasures(connection)]
+        entries = erasures.load_erasures(connection, needs_texts=False)
+        entries = [ErasureEntry(identifiers=entry.identifiers) for entry in entries]
         add_decision_key(connection, generate_key_tree().apply_erasures(entries), len(entries))
     return decode_key_tree(connection.scalars(statement).one())
 

@@ -13,11 +13,11 @@ _NO_ERASURES = 0, ErasedSet()
 
 
 def get_erased_set(connection: Connection) -> ErasedSet:
-    """This costs one statement while the log is unchanged."""
+    """This costs one statement while the log is unchanged. It lacks the texts, which can be large."""
     count, erased_set = _cache.get(connection.engine, _NO_ERASURES)
     # Compiling the statement anew would cost more than running it.
     if count != connection.exec_driver_sql("SELECT count(*) FROM erasures").scalar():
-        entries = load_erasures(connection)
+        entries = load_erasures(connection, needs_texts=False)
         _cache[connection.engine] = len(entries), (erased_set := ErasedSet(entries))
     return erased_set
 

@@ -3,7 +3,8 @@
 from collections.abc import Collection, Sequence
 
 import msgspec
-from sqlalchemy import Column, Connection, LargeBinary, Table, Text, func, select
+from msgspec.structs import replace
+from sqlalchemy import Column, Connection, LargeBinary, Table, Text, func, null, select
 
 from fedrouter.firm_store import bulk
 from fedrouter.firm_store.core import FirmStore
@@ -17,6 +18,8 @@ _entries = Table(
     TOPIC.metadata,
     Column("erasure_id", Text, primary_key=True),
     Column("entry", LargeBinary, nullable=False),
+    # The entry's `packed_texts`, which are most of its size, and which most readers do not need.
+    Column("texts", LargeBinary),
 )
 # The entries that every topic has applied to the rows that it held.
 _completions = Table("erasure_completions", TOPIC.metadata, Column("erasure_id", Text, primary_key=True))
@@ -40,12 +43,17 @@ def count_incomplete_erasures(connection: Connection) -> int:
 
 @TOPIC.procedure("read", LONG_TIMEOUT_SECONDS)
 def load_erasures(
-    connection: Connection, is_incomplete: bool = False, known_ids: Collection[str] = ()
+    connection: Connection, is_incomplete: bool = False, known_ids: Collection[str] = (), needs_texts: bool = True
 ) -> list[ErasureEntry]:
-    statement = select(_entries.c.entry).where(~bulk.is_in(connection, _entries.c.erasure_id, known_ids))
+    """Without `needs_texts`, an entry may have another ID than in the log, and must not be saved."""
+    statement = select(_entries.c.entry, _entries.c.texts if needs_texts else null())
+    statement = statement.where(~bulk.is_in(connection, _entries.c.erasure_id, known_ids))
     if is_incomplete:
         statement = statement.where(_entries.c.erasure_id.not_in(select(_completions.c.erasure_id)))
-    return [msgspec.json.decode(content, type=ErasureEntry) for content in connection.scalars(statement)]
+    return [
+        replace(msgspec.json.decode(content, type=ErasureEntry), packed_texts=texts or b"")
+        for content, texts in connection.execute(statement)
+    ]
 
 
 @TOPIC.procedure("read")
@@ -60,8 +68,10 @@ def find_missing_ids(connection: Connection, erasure_ids: Collection[str]) -> se
 
 @TOPIC.procedure("exclusive", LONG_TIMEOUT_SECONDS)
 def add_erasures(connection: Connection, entries: Collection[ErasureEntry]) -> None:
-    if rows := [{"erasure_id": entry.erasure_id, "entry": msgspec.json.encode(entry)} for entry in entries]:
-        connection.execute(create_insert(connection, _entries).on_conflict_do_nothing(), rows)
+    for entry in entries:
+        content = msgspec.json.encode(replace(entry, packed_texts=b""))
+        row = {"erasure_id": entry.erasure_id, "entry": content, "texts": entry.packed_texts}
+        connection.execute(create_insert(connection, _entries).on_conflict_do_nothing(), row)
 
 
 @TOPIC.procedure("exclusive")

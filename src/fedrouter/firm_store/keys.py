@@ -166,6 +166,7 @@ def _write_keys(connection: Connection, keys: Collection[GatewayKey]) -> None:
         statement = statement.on_conflict_do_update(
             index_elements=["key_id"], set_={"content": statement.excluded.content}
         )
+        statement = statement.execution_options(is_erasure=True)  # The old content may hold an erased label.
         connection.execute(
             statement, [{"key_id": key.key_id, "content": msgspec.json.encode(key).decode()} for key in keys]
         )

@@ -1,8 +1,10 @@
 """The usage tables as a store of the erasure log. An erased request loses both labels, and keeps its cost."""
 
 import dataclasses
-from collections.abc import Collection, Sequence
+import itertools
+from collections.abc import Collection, Iterator, Sequence
 
+import numpy as np
 from sqlalchemy import ColumnElement, Connection, Table, delete, select, text, update
 
 from fedrouter.firm_store import bulk, conversations
@@ -18,15 +20,16 @@ from fedrouter.firm_store.usage import (
     totals,
 )
 from fedrouter.firm_store.usage_totals import UsageTotal, is_month, merge_totals, sum_records
-from fedrouter.formats.erasure_log import ErasedSet, ErasureEntry, StoreMatches, select_erased_records
-from fedrouter.formats.identifiers import Identifier, parse_labels
-from fedrouter.formats.usage import compute_decision_digest, get_record_decision_id
+from fedrouter.formats.erasure_log import ErasedSet, ErasureEntry, StoreMatches, merge_matches, select_erased_records
+from fedrouter.formats.identifiers import DECISION_ID_PATTERN, Identifier, parse_labels
+from fedrouter.formats.packed_sets import DecisionSet, merge_decisions
+from fedrouter.formats.usage import compute_decision_digest, get_record_decision_id, has_decision
 
-_CHANGE_ROW_COUNT, _SCAN_DECISION_COUNT = 5000, 100_000
+_CHANGE_ROW_COUNT, _PAGE_ROW_COUNT, _SCAN_DECISION_COUNT = 2000, 50_000, 100_000
 # A decision with any record has one of these, and all of its records have the same labels.
 _ID_SUFFIXES = "", "-all", "-judge"
 _PREFIXES = ", ".join(LABEL_PREFIXES)
-_SELECT_ROWS = text(f"SELECT decision_id, client, matter FROM {records.name} WHERE ({_PREFIXES}) = (:client, :matter)")
+_HAS_PREFIXES = text(f"({_PREFIXES}) = (:client, :matter)")
 # SQLite skips the repeats in an index by itself.
 _SELECT_PREFIXES = {
     "sqlite": f"SELECT DISTINCT {_PREFIXES} FROM {records.name}",
@@ -56,36 +59,45 @@ class UsageLabels:
 
     def find_records(self, entry: ErasureEntry) -> StoreMatches:
         """The totals also count the records that have expired."""
-        rows = self._find_rows(entry)
         labeled_totals = self._store.run(_find_totals, ErasureEntry(identifiers=entry.identifiers))
-        matches = match_records(entry, rows)
-        labels = {(total.client, total.matter) for total in labeled_totals}
-        identifiers = matches.identifiers.union(*(parse_labels(*pair).identifiers for pair in labels))
-        record_count = sum(total.call_count for total in labeled_totals) + sum(row[1:] not in labels for row in rows)
-        return dataclasses.replace(matches, record_count=record_count, identifiers=entry.identifiers & identifiers)
+        labels, parts = {(total.client, total.matter) for total in labeled_totals}, []
+        for rows in self._read_pages(entry):
+            record_count = sum(row[1:] not in labels for row in rows)
+            parts.append(dataclasses.replace(_create_matches(entry, rows), record_count=record_count))
+        identifiers = {identifier for pair in labels for identifier in parse_labels(*pair).identifiers}
+        call_count = sum(total.call_count for total in labeled_totals)
+        return merge_matches([*parts, StoreMatches(call_count, entry.identifiers & identifiers)])
 
     def redact_records(self, entry: ErasureEntry) -> int:
         self._store.run(_wait_for_writers)
-        # A decision's first record goes last, because after a kill it leads to the others.
-        decision_ids = sorted((row[0] for row in self._find_rows(entry)), reverse=True)
-        self._delete_prompt_hashes(list(entry.decision_ids.union(map(get_record_decision_id, decision_ids))))
-        pages = (
-            decision_ids[start : start + _CHANGE_ROW_COUNT] for start in range(0, len(decision_ids), _CHANGE_ROW_COUNT)
-        )
-        record_count = sum(self._store.run(_remove_record_labels, page) for page in pages)
+        self._delete_prompt_hashes(entry.decisions)
+        record_count = 0
+        for rows in self._read_pages(entry):
+            self._delete_prompt_hashes(_create_matches(entry, rows).decision_ids.subtract(entry.decisions))
+            for start in range(0, len(rows), _CHANGE_ROW_COUNT):
+                record_ids = [row[0] for row in rows[start : start + _CHANGE_ROW_COUNT]]
+                record_count += self._store.run(_remove_record_labels, record_ids)
         return record_count + self._store.run(_remove_total_labels, ErasureEntry(identifiers=entry.identifiers))
 
-    def _delete_prompt_hashes(self, decision_ids: list[str]) -> None:
-        """A hash would confirm a guess of its prompt."""
-        for start in range(0, len(decision_ids), _SCAN_DECISION_COUNT):
-            keys = self._store.run(conversations.find_decision_keys, decision_ids[start : start + _SCAN_DECISION_COUNT])
+    def _delete_prompt_hashes(self, decisions: DecisionSet) -> None:
+        """A hash would confirm a guess of its prompt. Each part takes a scan, and turns last only a day."""
+        if len(decisions) > _SCAN_DECISION_COUNT:
+            first_sequences = self._store.run(conversations.find_first_sequences).items()
+            max_sequence = np.iinfo(np.int64).max
+            decisions = DecisionSet(
+                {key: decisions.list_runs(key, start, max_sequence).ravel() for key, start in first_sequences}
+            )
+        for part in decisions.split(_SCAN_DECISION_COUNT):
+            keys = self._store.run(conversations.find_decision_keys, list(part))
             for offset in range(0, len(keys), _CHANGE_ROW_COUNT):
                 self._store.run(_delete_turns, keys[offset : offset + _CHANGE_ROW_COUNT])
 
-    def _find_rows(self, entry: ErasureEntry) -> list[LabeledRow]:
-        prefixes = self._store.run(_list_label_prefixes)
-        if selection := select_erased_records(entry):
-            parts = selection.split_decisions() if prefixes - {("", "")} else ()
+    def _read_pages(self, entry: ErasureEntry) -> Iterator[list[LabeledRow]]:
+        """Yield the erased rows. A decision's first record comes last, because after a kill it leads to the others."""
+        prefixes, erased_set = self._store.run(_list_label_prefixes) - {("", "")}, ErasedSet([entry])
+        if prefixes and (selection := select_erased_records(entry)):
+            # Any other decision's records have the labels of its request, of which one is erased.
+            parts = selection._replace(decision_ids=entry.unlabeled_decisions).split_decisions()
             linked_prefixes = {
                 pair for part in parts for pair in self._store.run(_find_label_prefixes, part.decision_ids)
             }
@@ -94,32 +106,34 @@ class UsageLabels:
                 for pair in prefixes
                 if pair in linked_prefixes or LABEL_PREFIX_LENGTH in map(len, pair) or _is_erased(entry, *pair)
             }
-        id_digests, pages = (
-            _get_id_digests(entry),
-            (self._store.run(_list_rows, *pair) for pair in prefixes - {("", "")}),
-        )
-        return [row for page in pages for row in _select_rows(entry, id_digests, page)]
+        for pair in prefixes:
+            rows = self._store.run(_list_rows, *pair, None)
+            while rows:
+                yield _select_rows(entry, erased_set, rows)
+                rows = self._store.run(_list_rows, *pair, rows[-1][0]) if len(rows) == _PAGE_ROW_COUNT else []
 
 
 def match_records(entry: ErasureEntry, rows: Sequence[LabeledRow]) -> StoreMatches:
-    rows = _select_rows(entry, _get_id_digests(entry), rows)
-    digests = frozenset(compute_decision_digest(row[0]) for row in rows)
+    return _create_matches(entry, _select_rows(entry, ErasedSet([entry]), rows))
+
+
+def _create_matches(entry: ErasureEntry, rows: Sequence[LabeledRow]) -> StoreMatches:
     identifiers = {identifier for pair in {row[1:] for row in rows} for identifier in parse_labels(*pair).identifiers}
-    identifiers.update(Identifier("query_id", digest) for digest in digests)
-    decision_ids = frozenset(get_record_decision_id(row[0]) for row in rows)
-    return StoreMatches(len(rows), entry.identifiers & identifiers, digests, decision_ids=decision_ids)
+    if entry.get_digests("query_id"):
+        identifiers.update(Identifier("query_id", compute_decision_digest(row[0])) for row in rows)
+    decision_ids = [get_record_decision_id(row[0]) for row in rows if has_decision(row[0])]
+    digests = map(compute_decision_digest, itertools.filterfalse(DECISION_ID_PATTERN.fullmatch, decision_ids))
+    return StoreMatches(
+        len(rows), entry.identifiers & identifiers, frozenset(digests), decision_ids=merge_decisions(decision_ids)
+    )
 
 
-def _get_id_digests(entry: ErasureEntry) -> frozenset[int]:
-    return ErasedSet([entry]).get_digests("query_id")
-
-
-def _select_rows(entry: ErasureEntry, id_digests: frozenset[int], rows: Sequence[LabeledRow]) -> list[LabeledRow]:
+def _select_rows(entry: ErasureEntry, erased_set: ErasedSet, rows: Sequence[LabeledRow]) -> list[LabeledRow]:
     labels = {pair for pair in {row[1:] for row in rows} if _is_erased(entry, *pair)}
     return [
         row
         for row in rows
-        if row[1:] in labels or (id_digests and any(row[1:]) and compute_decision_digest(row[0]) in id_digests)
+        if row[1:] in labels or (any(row[1:]) and erased_set.has_query_id(get_record_decision_id(row[0])))
     ]
 
 
@@ -152,8 +166,13 @@ def _find_label_prefixes(connection: Connection, decision_ids: Collection[str]) 
 
 
 @TOPIC.procedure("read", LONG_TIMEOUT_SECONDS)
-def _list_rows(connection: Connection, client_prefix: str, matter_prefix: str) -> list[LabeledRow]:
-    rows = connection.execute(_SELECT_ROWS, {"client": client_prefix, "matter": matter_prefix}).all()
+def _list_rows(connection: Connection, client_prefix: str, matter_prefix: str, end_id: str | None) -> list[LabeledRow]:
+    """Return a page of the records before `end_id`, in descending order."""
+    statement = select(records.c.decision_id, records.c.client, records.c.matter).where(_HAS_PREFIXES)
+    if end_id is not None:
+        statement = statement.where(records.c.decision_id < end_id)
+    statement = statement.order_by(records.c.decision_id.desc()).limit(_PAGE_ROW_COUNT)
+    rows = connection.execute(statement, {"client": client_prefix, "matter": matter_prefix}).all()
     return [(row[0], row[1], row[2]) for row in rows]
 
 

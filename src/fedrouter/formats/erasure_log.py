@@ -11,7 +11,7 @@ import functools
 import itertools
 import os
 import secrets
-from collections.abc import Container, Iterable, Mapping, Sequence, Set
+from collections.abc import Container, Iterable, Iterator, Mapping, Sequence, Set
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Literal, NamedTuple, Protocol, TypeVar, get_args
@@ -26,8 +26,18 @@ from fedrouter.formats.identifiers import (
     IdentifierKind,
     LabelSet,
     get_short_decision_id,
+    hash_identifier,
     hash_short_decision_ids,
     parse_identifier,
+)
+from fedrouter.formats.packed_sets import (
+    DecisionSet,
+    DigestSet,
+    decode_decisions,
+    decode_digests,
+    hash_decisions,
+    merge_decisions,
+    merge_digests,
 )
 from fedrouter.formats.signatures import compute_digest
 
@@ -41,12 +51,15 @@ _ValueT = TypeVar("_ValueT")
 class ErasureEntry(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     """`identifiers` are those that the user named.
 
-    `decision_digests` are the IDs of the decisions that some store links to them, and `text_digests` their cached
-    texts. They are recorded because redaction destroys those links. `decision_ids` are the short IDs behind those
-    digests and among the named query IDs, by which a store finds a record without hashing all others.
+    `decisions` are those that some store links to them, and `text_digests` their cached texts. They are recorded
+    because redaction destroys those links. `unlabeled_decisions` are those of `decisions` for which no audit record
+    showed an erased label in the request. `digests_without_ids` are further decisions, which only a full search finds.
 
-    `text_fingerprints` has `compute_text_digest` of each erased text, plain from a node, or from a ledger under one of
+    `texts` has `compute_text_digest` of each erased text, plain from a node, or from a ledger under one of
     `text_keys`. By them, uploads, the judge and calibration recognize a text that lacks its identifier.
+
+    Up to format version 2, an entry listed its decisions in `decision_digests` and `decision_ids`, and its texts in
+    `text_fingerprints`. Its ID depends on those fields, so they stay, and the properties include them.
 
     A `command_id` makes a repeated erasure a new entry, which the nodes that have completed the first one apply too.
 
@@ -62,37 +75,88 @@ class ErasureEntry(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     text_fingerprints: frozenset[int] = frozenset()
     text_keys: frozenset[int] = frozenset()
     command_id: str = ""
+    packed_decisions: bytes = b""
+    packed_unlabeled_decisions: bytes = b""
+    packed_texts: bytes = b""
 
     @functools.cached_property
     def erasure_id(self) -> str:
-        """An entry of format version 1, which lacks the last three fields, keeps its ID."""
+        """An entry of an earlier format version, which lacks the later fields, keeps its ID."""
         content = [sorted(self.identifiers), sorted(self.decision_digests), sorted(self.text_digests)]
         additions = [sorted(self.text_fingerprints), sorted(self.text_keys), self.command_id]
         fields = [*content, self.is_link, sorted(self.decision_ids), *additions * any(additions)]
-        return compute_digest(msgspec.json.encode(fields))[:32]
+        packed_sets = self.packed_decisions, self.packed_unlabeled_decisions, self.packed_texts
+        return compute_digest(msgspec.json.encode([*fields, *map(compute_digest, packed_sets * any(packed_sets))]))[:32]
+
+    @functools.cached_property
+    def decisions(self) -> DecisionSet:
+        return merge_decisions(self._linked_decisions, self.decision_ids)
+
+    @functools.cached_property
+    def _linked_decisions(self) -> DecisionSet:
+        """These lack a decision that the user has named, but no store had."""
+        decision_ids = list(self.decision_ids if self.decision_digests else ())
+        is_linked = map(self.decision_digests.__contains__, hash_short_decision_ids(decision_ids))
+        return merge_decisions(decode_decisions(self.packed_decisions), itertools.compress(decision_ids, is_linked))
+
+    @functools.cached_property
+    def unlabeled_decisions(self) -> DecisionSet:
+        return merge_decisions(decode_decisions(self.packed_unlabeled_decisions), self.decision_ids)
+
+    @functools.cached_property
+    def digests_without_ids(self) -> frozenset[int]:
+        decision_ids = filter(DECISION_ID_PATTERN.fullmatch, self.decision_ids if self.decision_digests else ())
+        return self.decision_digests.difference(hash_short_decision_ids(decision_ids))
+
+    @functools.cached_property
+    def texts(self) -> DigestSet:
+        return merge_digests(decode_digests(self.packed_texts), self.text_fingerprints)
 
     def add_texts(self, fingerprints: Iterable[int], keys: Iterable[int] = ()) -> "ErasureEntry":
         """Return this entry with further texts."""
-        if not (fingerprints := frozenset(fingerprints)):
+        if not (new_texts := merge_digests(fingerprints)):
             return self
-        return msgspec.structs.replace(
-            self, text_fingerprints=self.text_fingerprints | fingerprints, text_keys=self.text_keys.union(keys)
-        )
+        has_all = self.texts.find_members(new_texts.values).all()
+        content = self.packed_texts if has_all else merge_digests(self.texts, new_texts).to_bytes()
+        return msgspec.structs.replace(self, packed_texts=content, text_keys=self.text_keys.union(keys))
 
     def create_repeat(self) -> "ErasureEntry":
         """Return a new entry for the records that have been written with these identifiers since this one."""
         return ErasureEntry(identifiers=self.identifiers, command_id=secrets.token_hex(16))
 
-    def add_decisions(self, digests: Iterable[int], decision_ids: Iterable[str]) -> "ErasureEntry":
-        """Return this entry with further decisions."""
+    def add_decisions(
+        self, digests: Iterable[int], decision_ids: Iterable[str], labeled_decisions: DecisionSet | None = None
+    ) -> "ErasureEntry":
+        """Return this entry with further decisions. `labeled_decisions` had an erased label in their request.
+
+        `digests` may repeat those of `decision_ids`.
+        """
+        decisions = merge_decisions(decision_ids)
+        if digests := frozenset(digests):
+            digests = digests.difference(hash_decisions(decisions.to_bytes()))
+        entry = msgspec.structs.replace(self, decision_digests=self.decision_digests | digests) if digests else self
+        if not (decisions := decisions.subtract(self._linked_decisions)):
+            return entry
+        unlabeled_decisions = decisions.subtract(labeled_decisions or DecisionSet())
         return msgspec.structs.replace(
-            self, decision_digests=self.decision_digests.union(digests),
-            decision_ids=self.decision_ids.union(decision_ids),
-        )  # fmt: skip
+            entry,
+            packed_decisions=merge_decisions(self._linked_decisions, decisions).to_bytes(),
+            packed_unlabeled_decisions=merge_decisions(self.unlabeled_decisions, unlabeled_decisions).to_bytes(),
+        )
+
+    def add_links(self, other: "ErasureEntry") -> "ErasureEntry":
+        """Return this entry with the decisions and texts of `other`."""
+        labeled_decisions = other._linked_decisions.subtract(other.unlabeled_decisions)
+        entry = self.add_decisions(other.digests_without_ids, other._linked_decisions, labeled_decisions)
+        return entry.add_texts(other.texts, other.text_keys)
+
+    def has_links(self) -> bool:
+        """Return whether some store had a decision of this entry."""
+        return bool(self.packed_decisions or self.decision_digests)
 
     def has_records(self) -> bool:
         """Return False for an entry that has only texts, for which no store needs to be read."""
-        return bool(self.identifiers or self.decision_digests or self.decision_ids)
+        return bool(self.identifiers or self.decision_ids) or self.has_links()
 
     def get_digests(self, *kinds: str) -> frozenset[int]:
         return frozenset(digest for kind, digest in self.identifiers if kind in kinds)
@@ -105,21 +169,21 @@ class RecordSelection(NamedTuple):
     """
 
     digests: frozenset[int] = frozenset()
-    decision_ids: frozenset[str] = frozenset()
+    decision_ids: DecisionSet = DecisionSet()
     label_patterns: frozenset[tuple[bool, bool]] = frozenset()
 
-    def split_decisions(self) -> list["RecordSelection"]:
-        """Return parts whose union is this selection, each small enough for one transaction."""
-        ids, count = list(self.decision_ids), _MAX_SELECTED_DECISION_COUNT
-        parts = [frozenset(ids[start : start + count]) for start in range(0, len(ids) or 1, count)]
-        return [self._replace(decision_ids=parts[0]), *(RecordSelection(decision_ids=part) for part in parts[1:])]
+    def split_decisions(self) -> Iterator["RecordSelection"]:
+        """Yield parts whose union is this selection, each small enough for one transaction."""
+        parts = self.decision_ids.split(_MAX_SELECTED_DECISION_COUNT)
+        yield self._replace(decision_ids=next(parts, DecisionSet()))
+        yield from (RecordSelection(decision_ids=part) for part in parts)
 
 
 def select_erased_records(entry: ErasureEntry) -> RecordSelection | None:
     """Return None for an entry of release 0.3, which has only the digests of its decisions."""
-    if entry.get_digests("untyped") or entry.decision_digests.difference(hash_short_decision_ids(entry.decision_ids)):
+    if entry.get_digests("untyped") or entry.digests_without_ids:
         return None
-    return RecordSelection(entry.get_digests(*get_args(IdentifierKind)), entry.decision_ids)
+    return RecordSelection(entry.get_digests(*get_args(IdentifierKind)), entry.decisions)
 
 
 def create_erasure_entry(values: Mapping[IdentifierKind, Iterable[str]]) -> ErasureEntry:
@@ -134,6 +198,13 @@ def create_erasure_entry(values: Mapping[IdentifierKind, Iterable[str]]) -> Eras
 
 def merge_entries(entries: Sequence[ErasureEntry]) -> ErasureEntry:
     """Return one entry that erases what any of `entries` does."""
+
+    def merge_packed_decisions(*contents: bytes) -> bytes:
+        if len(distinct_contents := set(contents) - {b""}) <= 1:
+            return b"".join(distinct_contents)
+        return merge_decisions(*map(decode_decisions, distinct_contents)).to_bytes()
+
+    texts = {entry.packed_texts for entry in entries} - {b""}
     return ErasureEntry(
         identifiers=frozenset[Identifier]().union(*(entry.identifiers for entry in entries if not entry.is_link)),
         decision_digests=frozenset[int]().union(*(entry.decision_digests for entry in entries)),
@@ -141,43 +212,72 @@ def merge_entries(entries: Sequence[ErasureEntry]) -> ErasureEntry:
         decision_ids=frozenset[str]().union(*(entry.decision_ids for entry in entries)),
         text_fingerprints=frozenset[int]().union(*(entry.text_fingerprints for entry in entries)),
         text_keys=frozenset[int]().union(*(entry.text_keys for entry in entries)),
+        packed_decisions=merge_packed_decisions(*(entry.packed_decisions for entry in entries)),
+        packed_unlabeled_decisions=merge_packed_decisions(*(entry.packed_unlabeled_decisions for entry in entries)),
+        packed_texts=merge_digests(*map(decode_digests, texts)).to_bytes() if len(texts) > 1 else b"".join(texts),
     )
 
 
 class ErasedSet:
-    """The union of some entries, in the form in which records are tested."""
+    """The union of some entries, in the form in which records are tested. Each large set is built at its first use."""
 
     def __init__(self, entries: Iterable[ErasureEntry] = ()) -> None:
-        entries = list(entries)
+        self._entries = entries = list(entries)
         identifiers = frozenset[Identifier]().union(*(entry.identifiers for entry in entries))
         self.untyped_digests = frozenset(digest for kind, digest in identifiers if kind == "untyped")
         self.text_digests = frozenset[int]().union(*(entry.text_digests for entry in entries))
-        self.text_fingerprints = frozenset[int]().union(*(entry.text_fingerprints for entry in entries))
         self.text_keys = frozenset[int]().union(*(entry.text_keys for entry in entries))
         self._digests: dict[IdentifierKind, frozenset[int]] = {
             kind: self.untyped_digests.union(digest for other_kind, digest in identifiers if other_kind == kind)
             for kind in get_args(IdentifierKind)
         }
-        self._digests["query_id"] = self._digests["query_id"].union(*(entry.decision_digests for entry in entries))
+        self._digests["query_id"] = self._digests["query_id"].union(*(entry.digests_without_ids for entry in entries))
         self.label_digests = self._digests["client"] | self._digests["matter"]
-        self.all_digests = frozenset[int]().union(*self._digests.values())
+        self.has_records = any(entry.has_records() for entry in entries)
 
     def __bool__(self) -> bool:
-        return bool(self.text_digests) or bool(self.all_digests)
+        return bool(self.text_digests) or self.has_records
 
     def __eq__(self, other: object) -> bool:
-        return other is self or (isinstance(other, ErasedSet) and vars(other) == vars(self))
+        return other is self or (isinstance(other, ErasedSet) and self._get_content() == other._get_content())
 
     def __hash__(self) -> int:
-        return hash(self.all_digests)
+        return hash(self.label_digests)
 
-    def get_digests(self, kind: IdentifierKind) -> frozenset[int]:
+    def _get_content(self) -> tuple[object, ...]:
+        packed_sets = self.decisions.to_bytes(), self.text_fingerprints.to_bytes()
+        return self._digests, self.untyped_digests, self.text_digests, self.text_keys, packed_sets
+
+    @functools.cached_property
+    def decisions(self) -> DecisionSet:
+        return merge_decisions(*(entry.decisions for entry in self._entries))
+
+    @functools.cached_property
+    def text_fingerprints(self) -> DigestSet:
+        return merge_digests(*(entry.texts for entry in self._entries))
+
+    @functools.cached_property
+    def query_id_digests(self) -> DigestSet:
+        """For stores that have only digests. This hashes every erased decision, which `has_query_id` avoids."""
+        return merge_digests(self._digests["query_id"], hash_decisions(self.decisions.to_bytes()))
+
+    @functools.cached_property
+    def all_digests(self) -> DigestSet:
+        return merge_digests(self.query_id_digests, self.label_digests)
+
+    def get_digests(self, kind: IdentifierKind) -> Set[int]:
         """Return the erased values of a stored column of `kind`. Those of "query_id" include the decisions."""
-        return self._digests[kind]
+        return self.query_id_digests if kind == "query_id" else self._digests[kind]
+
+    def has_query_id(self, query_id: str) -> bool:
+        """`query_id` may be a decision ID."""
+        if (digests := self._digests["query_id"]) and hash_identifier("query_id", query_id) in digests:
+            return True
+        return query_id in self.decisions
 
     def has_identifier(self, identifier: Identifier) -> bool:
         kinds = self._digests if identifier.kind == "untyped" else (identifier.kind,)
-        return any(identifier.digest in self._digests[kind] for kind in kinds)
+        return any(identifier.digest in self.get_digests(kind) for kind in kinds)
 
     def has_labels(self, labels: LabelSet) -> bool:
         """Return whether `labels` names an erased client or matter."""
@@ -187,14 +287,32 @@ class ErasedSet:
 
 @dataclass(frozen=True)
 class StoreMatches:
-    """What a store holds of an erasure. `identifiers` are those of the entry that some record has."""
+    """What a store holds of an erasure. `identifiers` are those of the entry that some record has.
+
+    `decision_digests` are those of the IDs that have no place in `decision_ids`, because of their form.
+    `labeled_decisions` are those whose audit record shows an erased label.
+    """
 
     record_count: int = 0
     identifiers: frozenset[Identifier] = field(default_factory=frozenset)
     decision_digests: frozenset[int] = field(default_factory=frozenset)
     text_digests: frozenset[int] = field(default_factory=frozenset)
-    decision_ids: frozenset[str] = field(default_factory=frozenset)
-    text_fingerprints: frozenset[int] = field(default_factory=frozenset)
+    decision_ids: DecisionSet = field(default_factory=DecisionSet)
+    text_fingerprints: DigestSet = field(default_factory=DigestSet)
+    labeled_decisions: DecisionSet = field(default_factory=DecisionSet)
+
+
+def merge_matches(matches: Iterable[StoreMatches]) -> StoreMatches:
+    matches = list(matches)
+    return StoreMatches(
+        sum(match.record_count for match in matches),
+        frozenset[Identifier]().union(*(match.identifiers for match in matches)),
+        frozenset[int]().union(*(match.decision_digests for match in matches)),
+        frozenset[int]().union(*(match.text_digests for match in matches)),
+        merge_decisions(*(match.decision_ids for match in matches)),
+        merge_digests(*(match.text_fingerprints for match in matches)),
+        merge_decisions(*(match.labeled_decisions for match in matches)),
+    )
 
 
 class ErasableStore(Protocol):
@@ -222,7 +340,7 @@ class _StoredEntry(msgspec.Struct):
 
 
 class _LogFile(msgspec.Struct):
-    format_version: Literal[1, 2]
+    format_version: Literal[1, 2, 3]
     erasures: dict[str, _StoredEntry]
 
 
@@ -237,6 +355,7 @@ class ErasureLog:
         """The file gets the owner and mode of `template`, if that exists, so that the directory's user can read it."""
         self.path, self._template = directory / ERASURE_LOG_FILE_NAME, template
         self._cache: tuple[tuple[int, ...], ErasedSet] = (), ErasedSet()
+        self._cached_ids: set[str] = set()
 
     def read_entries(self, known_ids: Container[str] = ()) -> list[ErasureEntry]:
         """Leave out the entries of `known_ids`."""
@@ -258,7 +377,11 @@ class ErasureLog:
         except FileNotFoundError:
             return self._cache[1]
         if (version := (status.st_ino, status.st_mtime_ns, status.st_size)) != self._cache[0]:
-            self._cache = version, ErasedSet(self.read_entries())
+            # Most changes only mark a store complete, and the set of a large erasure takes long to build.
+            if (erasure_ids := self.list_erasure_ids()) == self._cached_ids:
+                self._cache = version, self._cache[1]
+            else:
+                self._cache, self._cached_ids = (version, ErasedSet(self.read_entries())), erasure_ids
         return self._cache[1]
 
     def append_entries(self, entries: Iterable[ErasureEntry]) -> list[ErasureEntry]:
@@ -321,7 +444,7 @@ class ErasureLog:
 
     def _write_erasures(self, erasures: dict[str, _StoredEntry]) -> None:
         template = next((path for path in (self.path, self._template) if path and path.exists()), None)
-        write_file_atomically(self.path, msgspec.json.encode(_LogFile(2, erasures)), template=template)
+        write_file_atomically(self.path, msgspec.json.encode(_LogFile(3, erasures)), template=template)
 
 
 def _encode_entry(entry: ErasureEntry) -> _StoredEntry:
@@ -334,30 +457,32 @@ def list_link_entries(entries: Sequence[ErasureEntry], stores: Sequence[Erasable
     if not merged_entry.identifiers:
         return []
     # One search is enough unless it finds something, and the entries name different identifiers.
-    resolved_entry = resolve_links(merged_entry, stores)
-    new_digests = resolved_entry.decision_digests - merged_entry.decision_digests
-    new_fingerprints = resolved_entry.text_fingerprints - merged_entry.text_fingerprints
-    all_ids = list(resolved_entry.decision_ids)
-    ids_by_digest = dict(zip(hash_short_decision_ids(all_ids), all_ids, strict=True))
+    matches = _find_matches(merged_entry, stores)
+    new_decisions = matches.decision_ids.subtract(merged_entry.decisions)
+    if not (new_decisions or matches.decision_digests - merged_entry.decision_digests):
+        return []
+    new_texts = functools.reduce(DigestSet.subtract, (entry.texts for entry in entries), matches.text_fingerprints)
     identifier_sets = {entry.identifiers for entry in entries if entry.identifiers and not entry.is_link}
-    for identifiers in identifier_sets if new_digests else ():
-        digests = new_digests
+    for identifiers in identifier_sets:
         if len(identifier_sets) > 1:
-            digests &= resolve_links(ErasureEntry(identifiers=identifiers), stores).decision_digests
-        if digests:
-            decision_ids = filter(None, map(ids_by_digest.get, digests))
-            link_entry = ErasureEntry(identifiers=identifiers, is_link=True).add_decisions(digests, decision_ids)
-            link_entries.append(link_entry.add_texts(new_fingerprints))
+            matches = _find_matches(ErasureEntry(identifiers=identifiers), stores)
+        link_entry = ErasureEntry(identifiers=identifiers, is_link=True).add_decisions(
+            matches.decision_digests - merged_entry.decision_digests,
+            matches.decision_ids.subtract(merged_entry.decisions),
+            matches.labeled_decisions,
+        )
+        if link_entry.has_links():
+            link_entries.append(link_entry.add_texts(new_texts))
     return link_entries
 
 
 def resolve_links(entry: ErasureEntry, stores: Iterable[ErasableStore]) -> ErasureEntry:
     """Return `entry` with the decisions and texts that `stores` link to it. Pass the stores of all directories."""
-    matches = [store.find_records(entry) for store in stores]
-    return msgspec.structs.replace(
-        entry,
-        text_fingerprints=entry.text_fingerprints.union(*(match.text_fingerprints for match in matches)),
-        decision_digests=entry.decision_digests.union(*(match.decision_digests for match in matches)),
-        text_digests=entry.text_digests.union(*(match.text_digests for match in matches)),
-        decision_ids=entry.decision_ids.union(*(match.decision_ids for match in matches)),
-    )
+    matches = _find_matches(entry, stores)
+    entry = entry.add_decisions(matches.decision_digests, matches.decision_ids, matches.labeled_decisions)
+    entry = entry.add_texts(matches.text_fingerprints)
+    return msgspec.structs.replace(entry, text_digests=entry.text_digests | matches.text_digests)
+
+
+def _find_matches(entry: ErasureEntry, stores: Iterable[ErasableStore]) -> StoreMatches:
+    return merge_matches(store.find_records(entry) for store in stores)

@@ -64,12 +64,15 @@ class KeyTree(msgspec.Struct, frozen=True, dict=True):
         return inputs.tobytes()
 
     def apply_erasures(self, entries: Iterable[ErasureEntry]) -> "KeyTree":
-        """Return a tree without the secrets of the entries' labels and decisions, and with all others."""
+        """Return a tree without the secrets of the entries' labels and unlabeled decisions, and with all others.
+
+        The ID of any other erased decision needs the secret of an erased label. A decision's own takes up to 256 bytes.
+        """
         tree = KeyTree(self.cipher_key, dict(self.blocks), self.is_erasable)
         for entry in entries if self.is_erasable else ():
             for digest in entry.get_digests("client", "matter"):
                 tree._remove_seed(_format_label_path(digest))
-            for match in filter(None, map(DECISION_ID_PATTERN.fullmatch, entry.decision_ids)):
+            for match in filter(None, map(DECISION_ID_PATTERN.fullmatch, entry.unlabeled_decisions)):
                 tree._remove_seed(_format_decision_path(match[1], int(match[2])))
         return tree
 

@@ -105,7 +105,7 @@ class UsageRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
     def remove_erased_labels(self, erased_set: ErasedSet) -> "UsageRecord":
         """An answer can end after the erasure of its client, matter or decision."""
         is_erased = (self.client or self.matter) and (
-            compute_decision_digest(self.decision_id) in erased_set.get_digests("query_id")
+            erased_set.has_query_id(get_record_decision_id(self.decision_id))
             or erased_set.has_labels(parse_labels(self.client, self.matter))
         )
         return replace(self, client="", matter="") if is_erased else self
@@ -128,12 +128,24 @@ class Turn(msgspec.Struct, frozen=True, array_like=True, gc=False):
     decision_id: str = ""
 
 
+class LabeledTurn(Turn, frozen=True, array_like=True, gc=False):
+    """A turn on its way to the store, which drops it if a label of its request is erased, and stores no label."""
+
+    client: str = ""
+    matter: str = ""
+
+
 def create_free_record(outcome: Outcome, model: str, provider: str, client: str, matter: str) -> UsageRecord:
     """Return the record of a call that sends text without a decision, under a random ID."""
     record = UsageRecord(
         f"{secrets.token_hex(10)}-0-{outcome}", int(time.time()), model, client, matter, 0, 0, 0, 0.0, False
     )
     return replace(record, outcome=outcome, provider=provider)
+
+
+def has_decision(record_id: str) -> bool:
+    """Return False for a result of `create_free_record`."""
+    return not record_id.endswith(("-embedding", "-calibration"))
 
 
 def get_record_decision_id(record_id: str) -> str:

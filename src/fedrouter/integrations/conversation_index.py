@@ -16,7 +16,7 @@ from fedrouter.errors import FedRouterError, RetryLaterError
 from fedrouter.firm_store import conversations
 from fedrouter.firm_store.core import FirmStore
 from fedrouter.firm_store.usage import RETENTION_SECONDS
-from fedrouter.formats.usage import Turn
+from fedrouter.formats.usage import LabeledTurn, Turn
 from fedrouter.integrations.rules.call_tags import compute_model_hash
 from fedrouter.integrations.rules.conversations import PreviousTurn
 from fedrouter.integrations.rules.shared_map import compute_key
@@ -66,7 +66,7 @@ class ConversationIndex:
 
     def record_turn(
         self, token_counts: Mapping[int, int], id_keys: Collection[int], model: str, tag: int = 0, owner: int = 0,
-        decision_id: str = "",
+        decision_id: str = "", labels: tuple[str, str] = ("", ""),
     ) -> None:  # fmt: skip
         """`id_keys` are those of `token_counts` that depend on no prompt. `UsageRecorder.flush_records` covers this."""
         uptime, model_bits = time.monotonic(), self._hashes_by_model[model] << 32
@@ -78,9 +78,13 @@ class ConversationIndex:
             self._entries.set_value(key, model_bits | token_count, uptime)
             if key in id_keys:
                 self._entries.set_value(key ^ _OWNER_KEY_MASK, owner, uptime)
-                logged_turns.append(self._create_turn(key, model, token_count, tag, RETENTION_SECONDS, owner))
+                logged_turns.append(self._create_turn(key, model, token_count, tag, owner))
             elif self._store.is_shared:
-                other_turns.append(self._create_turn(key, model, token_count, tag, _PROMPT_KEY_SECONDS, 0, decision_id))
+                now = self._usage.get_time()
+                times = now, int(now) + _PROMPT_KEY_SECONDS
+                other_turns.append(
+                    LabeledTurn(_to_signed(key), model, token_count, tag, *times, 0, decision_id, *labels)
+                )
         if logged_turns or other_turns:
             self._usage.append_turns(logged_turns, other_turns)
 
@@ -157,18 +161,9 @@ class ConversationIndex:
         self._lookup.close()
         self._entries.close()
 
-    def _create_turn(
-        self,
-        key: int,
-        model: str,
-        token_count: int,
-        tag: int,
-        retention_seconds: int,
-        owner: int,
-        decision_id: str = "",
-    ) -> Turn:
+    def _create_turn(self, key: int, model: str, token_count: int, tag: int, owner: int) -> Turn:
         now = self._usage.get_time()
-        return Turn(_to_signed(key), model, token_count, tag, now, int(now) + retention_seconds, owner, decision_id)
+        return Turn(_to_signed(key), model, token_count, tag, now, int(now) + RETENTION_SECONDS, owner)
 
     def _find_local_turn(self, key: int) -> PreviousTurn | None:
         if (entry := self._entries.get_entry(key)) and (model := self._models_by_hash.get(entry[0] >> 32)):

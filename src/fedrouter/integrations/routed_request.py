@@ -328,7 +328,7 @@ class RoutedRequest(BudgetedChoice):
             token_counts |= dict.fromkeys((*compute_identifier_keys(identifiers, key), *durable_keys), stored_tokens)
         self._owner.conversations.record_turn(
             token_counts, durable_keys, attempt.decision.model, self.conversation_tag, self._turn_owner,
-            attempt.decision.decision_id.partition(".")[0],
+            attempt.decision.decision_id.partition(".")[0], (self._options.client or "", self._options.matter or ""),
         )  # fmt: skip
         if identifiers and answer is None:
             self._owner.conversations.publish_turns()

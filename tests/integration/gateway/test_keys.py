@@ -151,6 +151,26 @@ def test_placeholder_does_not_replace_the_keys_client(gateway, upstream):
     assert response.json()["fedrouter"]["provider"] == "cloud"
 
 
+def test_erasure_removes_the_labels_of_a_key_and_keeps_their_restrictions(services, upstream, tmp_path):
+    config = format_config(services, clients={"Okafor Ltd": {"allowed_providers": ["local", "127.0.0.1"]}})
+    with run_gateway(tmp_path, services.federation, config) as gateway:
+        gateway.store_option = f"--data-directory={gateway.data_directory}"
+        labels = "Okafor Ltd", "Beta; OKAFOR LTD", "a; b; c; d; Okafor Ltd"
+        keys = [add_key(gateway, "--user=dee", f"--client={label}", "--matter=Okafor lease") for label in labels]
+        other_key = add_key(gateway, "--user=eve", "--client=Ivanov")
+        assert send_request(gateway, keys[0]).is_success
+    for _ in range(2):
+        run_command("client", "erase", gateway.store_option, "--client=okafor ltd", "--unattributed=keep")
+    contents = [path.read_bytes().lower() for path in tmp_path.rglob("*") if path.is_file() and path.suffix != ".toml"]
+    assert not any(b"okafor" in content for content in contents) and any(b"ivanov" in content for content in contents)
+    with run_gateway(tmp_path, services.federation, config) as gateway:
+        providers = [send_request(gateway, key).json()["fedrouter"]["provider"] for key in (*keys[:2], other_key)]
+        assert providers == ["local", "local", "cloud"]
+        assert get_key_status(gateway, keys[2]) == 401  # Its digests exceed the length of a label.
+        decision_id = send_request(gateway, keys[1]).json()["fedrouter"]["decision_id"]
+        assert gateway.http.post("/v1/feedback", json={"decision_id": decision_id, "quality": 1}).status_code == 404
+
+
 def test_placeholder_does_not_pass_for_a_required_client(services, upstream, tmp_path):
     with run_gateway(tmp_path, services.federation, format_config(services, requires_client=True)) as gateway:
         for label in (None, " ", "None", "undefined", "\u200b"):

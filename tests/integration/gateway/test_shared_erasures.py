@@ -101,7 +101,6 @@ def test_erasure_removes_the_hash_of_a_prompt(start_gateway, services, upstream,
     assert list_decisions() == [other_id]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an erasure names only the decisions before it")
 def test_request_of_an_erased_client_leaves_no_hash_of_its_prompt(start_gateway, services, postgres_server):
     def list_decisions():
         return [row[0] for row in run_statement(store_url, "SELECT decision_id FROM conversation_turns")]

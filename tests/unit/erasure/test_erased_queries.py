@@ -1,6 +1,6 @@
 import numpy as np
 
-from fedrouter.client.erasure.erased_queries import ErasedQueries
+from fedrouter.client.erasure.erased_queries import ErasedQueries, RecordSignatures
 from fedrouter.client.identity.encoding import compute_signatures
 from fedrouter.client.ledger.state import Ledger
 from fedrouter.formats.erasure_log import ErasedSet
@@ -13,7 +13,8 @@ def test_index_finds_the_matches_of_a_comparison_of_all_pairs():
     distances = np.bitwise_count(compute_signatures(embeddings, origin)[:, None] ^ compute_signatures(erased, origin))
     queries = ErasedQueries(Ledger(), ErasedSet())
     for end in (300, 600):
-        queries.add_embeddings(erased[end - 300 : end])
+        (signatures := RecordSignatures(Ledger())).add_embeddings(erased[end - 300 : end])
+        queries.add_signatures(signatures)
         is_expected = distances[:, :end].sum(axis=2).min(axis=1) <= 8
         assert 100 < is_expected.sum() < end - 100
         np.testing.assert_array_equal(queries.match_embeddings(embeddings), is_expected)

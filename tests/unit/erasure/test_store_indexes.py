@@ -6,10 +6,9 @@ import time
 from unittest import mock
 
 import pytest
-from msgspec.structs import replace
 
 from fedrouter import Router
-from fedrouter.firm_store import audit, decision_keys, erasures, usage
+from fedrouter.firm_store import audit, conversations, decision_keys, erasures, usage, usage_erasure
 from fedrouter.firm_store.core import FirmStore
 from fedrouter.firm_store.usage_erasure import UsageLabels
 from fedrouter.formats import erasure_log
@@ -17,7 +16,8 @@ from fedrouter.formats.credentials import load_credentials
 from fedrouter.formats.erasure_log import ErasureEntry, create_erasure_entry, resolve_links, select_erased_records
 from fedrouter.formats.identifiers import get_short_decision_id, hash_short_decision_ids
 from fedrouter.formats.key_tree import ERASED_SEED, KeyTree, generate_key_tree
-from fedrouter.formats.usage import UsageRecord
+from fedrouter.formats.packed_sets import merge_decisions
+from fedrouter.formats.usage import Turn, UsageRecord
 from fedrouter.router.audit.segments import HEADER_SIZE
 from fedrouter.router.erasure.records import GradeStore, select_unlabeled_records
 from fedrouter.router.settings import NodeSettings
@@ -58,15 +58,17 @@ def filled_store(tmp_path, postgres_database_url, monkeypatch):
         yield store, decisions
 
 
-def test_indexed_erasure_finds_and_redacts_the_records_of_a_full_search(filled_store):
+def test_indexed_erasure_finds_and_redacts_the_records_of_a_full_search(filled_store, monkeypatch):
+    monkeypatch.setattr(usage_erasure, "_PAGE_ROW_COUNT", 3)
     store, decisions = filled_store
     stores = [StoredAuditStore(store), GradeStore(store), UsageLabels(store)]
     query_ids = [decision_id for decision_id, *_ in decisions[::7]]
     for identifiers in ({"query_id": query_ids}, {"client": ["Cole"]}, {"matter": ["7"]}, {"client": ["acme", "Beta"]}):
         entry = resolve_links(create_erasure_entry(identifiers), stores)
-        unindexed_entry = replace(entry, decision_ids=frozenset())
+        digests = frozenset(hash_short_decision_ids(entry.decisions))
+        unindexed_entry = ErasureEntry(identifiers=entry.identifiers, decision_digests=digests)
         assert select_erased_records(entry) and not select_erased_records(unindexed_entry)
-        assert resolve_links(unindexed_entry, stores).decision_digests == entry.decision_digests
+        assert resolve_links(unindexed_entry, stores).decisions == entry.decisions
         counts = [records.find_records(unindexed_entry).record_count for records in stores]
         assert all(counts) and [records.redact_records(entry) for records in stores] == counts
         assert not any(records.find_records(unindexed_entry).record_count for records in stores)
@@ -140,6 +142,16 @@ def test_one_transaction_reads_many_small_segments(filled_store, monkeypatch, ma
     assert (procedures.count(audit.locate_offsets), procedures.count(audit.load_chunks)) == (2, expected_load_count)
     assert records.redact_records(entry) == len(decision_ids)
     assert not records.find_records(entry).record_count
+
+
+def test_erasure_of_many_decisions_deletes_the_turns_of_the_latest(filled_store):
+    (store, _), decision_ids = filled_store, [f"{'0' * 20}-{sequence}" for sequence in range(0, 600_000, 2)]
+    turn_ids = [decision_ids[-150_000], f"{'0' * 20}-599997", decision_ids[-1], f"{'1' * 20}-0", ""]
+    store.run(conversations.add_turns, [Turn(key, "", 0, 0, 0, 2**40, 0, value) for key, value in enumerate(turn_ids)])
+    with mock.patch.object(store, "run", wraps=store.run) as run:
+        UsageLabels(store).redact_records(ErasureEntry().add_decisions((), decision_ids, merge_decisions(decision_ids)))
+    assert [call.args[0] for call in run.call_args_list].count(conversations.find_decision_keys) == 2
+    assert set(store.run(conversations.find_turns, range(5))) == {1, 3, 4}
 
 
 def test_no_transaction_works_through_all_decisions_of_a_large_erasure(filled_store, monkeypatch):

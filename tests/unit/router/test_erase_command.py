@@ -99,7 +99,7 @@ def test_erasure_of_a_client_keeps_the_records_of_a_matter_with_the_same_hash(op
     report = json.loads(run_command("client", "erase", "--data-directory", directory, "--client=102", "--json").stdout)
     assert [report[f"{name}_count"] for name in ("feedback_row", "audit_record", "usage_record")] == [1, 1, 1]
     assert [row["matter"] for row in read_feedback_rows(directory)] == ["103"]
-    assert [len(entry.decision_digests) for entry in open_erasure_log(directory).read_entries()] == [1]
+    assert [len(entry.decisions) for entry in open_erasure_log(directory).read_entries()] == [1]
 
 
 def test_erasure_of_a_client_keeps_the_sums_of_a_matter_with_the_same_hash(tmp_path):
@@ -291,6 +291,7 @@ def test_erasure_that_stops_at_any_record_can_be_completed(open_router, publishe
     with open_router() as router:
         for matter in ("M-3", None):
             router.record_feedback(router.route(EMBEDDING, matter=matter).decision_id, 1, 0.01)
+            router.route(EMBEDDING, matter="M-4")  # Adjacent audit records would take one write.
     for write_count in range(4):
         directory = shutil.copytree(tmp_path / "data", tmp_path / f"copy-{write_count}")
         writers, erasure = iter([os.pwrite] * write_count), FirmErasure(None, [directory], lambda records: True)
@@ -299,7 +300,7 @@ def test_erasure_that_stops_at_any_record_can_be_completed(open_router, publishe
             erasure.erase_identifiers({"matter": ["M-3"]})
         erasure.erase_identifiers({"matter": ["M-3"]}) if is_repeated else finish_erasures(directory)
         assert read_feedback_rows(directory) == []
-        for sequence in range(2):
+        for sequence in (0, 2):
             with pytest.raises(NotFoundError, match="was erased"):
                 find_record(directory, f"{list_segments(directory)[0].stream_id}-{sequence}")
 

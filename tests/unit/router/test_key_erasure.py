@@ -77,6 +77,16 @@ def test_erasure_by_label_needs_no_audit_record_and_keeps_the_other_grades(
             router.record_feedback(decision_id, 1, 0.01)
 
 
+def test_erasure_of_many_scattered_decisions_keeps_the_log_and_the_key_small(open_router, tmp_path):
+    with open_router() as router:
+        batches = [router.route_batch(create_embeddings(20), client=client) for client in ["Acme", "Beta"] * 100]
+    run_command("client", "erase", "--data-directory", tmp_path / "data", "--client=Acme")
+    (key,) = KeyDirectory(tmp_path / "data").load_keys()
+    ids = [batch.get_decision_id(7) for batch in batches]
+    assert list_readable_ids([key], ids) == ids[1::2]
+    assert len(encode_key_tree(key)) < 20_000 and (tmp_path / "data" / "erasures.json").stat().st_size < 2000
+
+
 def test_erasure_reaches_a_named_decision_and_one_that_only_its_grade_labels(open_router, tmp_path):
     router = open_router()
     ids = list(router.route_batch(create_embeddings(2100)).decision_ids)

@@ -30,6 +30,7 @@ from fedrouter.router.state.retention_clock import RETENTION_CLOCK
 from fedrouter.router.state.shared_state import ACTIVE_VERSION, COORDINATOR_TIME_MS, SharedState
 from fedrouter.router.state.table_loader import TableLoader, load_served_table
 from fedrouter.router.state.table_store import TableStore
+from tests.support.cluster import wait_until
 from tests.support.firm_store import run_statement
 from tests.support.routing import create_blend, create_embeddings
 from tests.support.samples import create_table_data
@@ -262,6 +263,10 @@ def test_grade_by_short_id_lists_the_audit_directory_only_for_a_new_segment(open
         assert grade_decisions(node.decisions) == ([decision.model for decision in node.decisions], 1)
     list_segments(node.directory)[0].get_path(node.directory).unlink()
     assert grade_decisions(node.decisions[:2])[0] == [NotFoundError, node.decisions[1].model]
+    missing_decisions = [node.decisions[0], mock.Mock(decision_id=f"{'0' * 20}-0")]
+    wait_until(lambda: grade_decisions(missing_decisions) == ([NotFoundError] * 2, 0))
+    node.run_round(60)
+    assert grade_decisions(node.decisions[-1:]) == ([node.decisions[-1].model], 1)
 
 
 @pytest.mark.xfail(strict=True, reason="Each deleted stream leaves its ID, so that a replay lists it as a gap")

@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 import fedrouter
+from fedrouter.cli.client_copies import erase_client_copies
 from fedrouter.cli.client_delivery import ErasureSender
 from fedrouter.client.erasure.erase import erase_rows
 from fedrouter.client.ledger.state import WithholdReason
@@ -15,8 +16,12 @@ from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.logs import open_log
 from fedrouter.embedders.cache import FILE_NAME
 from fedrouter.embedders.text_digest import compute_text_digests, find_erased_texts
+from fedrouter.firm_store.core import FirmStore
+from fedrouter.firm_store.erasures import load_erasures, save_erasures
+from fedrouter.formats.erasure_log import ErasedSet, create_erasure_entry
 from fedrouter.formats.files import create_private_directory
 from fedrouter.router.erasure.log import open_erasure_log
+from fedrouter.router.erasure.stored import finish_store_erasures
 from tests.support.logs import create_legal_questions, serve_embeddings, write_config, write_json_lines
 from tests.unit.vocabulary.test_word_list import convert_to_feedback, create_rows
 
@@ -129,7 +134,29 @@ def test_erasure_log_for_the_judge_has_the_texts_that_were_unread_at_the_erasure
     assert not find_erased_texts(erased_set, [row["query"] for row in create_legal_rows(595, 0)]).any()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an erasure reads no log")
+@pytest.mark.replicated
+def test_client_on_another_machine_gives_the_store_the_texts_of_its_unread_rows(tmp_path, postgres_database_url):
+    rows = [row | {"client": "Acme" if index >= 595 else "Beta"} for index, row in enumerate(create_legal_rows(600, 0))]
+    options = {"firm_id": "f", "models": ["a"], "embedder": "default", "state_directory": tmp_path / "state"}
+    fedrouter.summarize_log(write_json_lines(tmp_path / "log.jsonl", rows[:590]), **options)
+    write_json_lines(tmp_path / "log.jsonl", rows)
+    with FirmStore(postgres_database_url) as store:
+        save_erasures(store, [create_erasure_entry({"client": ["Acme"]})])
+        finish_store_erasures(store)
+        assert erase_client_copies(store, postgres_database_url, tmp_path / "state")
+        erased_set = ErasedSet(store.run(load_erasures))
+    assert find_erased_texts(erased_set, [row["query"] for row in rows]).tolist() == [False] * 595 + [True] * 5
+
+
+def test_erasure_succeeds_with_a_warning_if_the_log_has_moved(tmp_path, caplog):
+    options = {"firm_id": "f", "models": ["a"], "embedder": "default", "state_directory": tmp_path / "state"}
+    rows = [row | {"client": "Acme" if index >= 595 else "Beta"} for index, row in enumerate(create_legal_rows(600, 0))]
+    fedrouter.summarize_log(path := write_json_lines(tmp_path / "log.jsonl", rows), **options)
+    path.unlink()
+    assert erase_rows(tmp_path / "state", {"client": ["Acme"]}).query_count == 5
+    assert "the log cannot be read" in caplog.text
+
+
 def test_judge_knows_the_text_of_an_erased_unread_row_before_the_next_upload(tmp_path):
     rows = [row | {"client": "Acme" if index >= 595 else "Beta"} for index, row in enumerate(create_legal_rows(600, 0))]
     options = {"firm_id": "f", "models": ["a"], "embedder": "default", "state_directory": tmp_path / "state"}

@@ -29,7 +29,7 @@ from fedrouter.client.upload.replay import list_lost_releases
 from fedrouter.client.upload.session import LedgerSession
 from fedrouter.errors import FedRouterError, InvalidInputError, LedgerError
 from fedrouter.formats.credentials import Credentials
-from fedrouter.formats.erasure_log import create_erasure_entry
+from fedrouter.formats.erasure_log import ErasureEntry, ErasureLog, create_erasure_entry
 from fedrouter.formats.files import PathLike
 from fedrouter.formats.identifiers import Identifier, IdentifierKind, parse_identifier
 from fedrouter.http.transport import CoordinatorConnection
@@ -93,9 +93,8 @@ def erase_rows(
     dry_run: bool = False,
     cache_directory: Path | None = None,
     decision_hashes: Collection[int] = (),
-    decision_ids: Collection[str] = (),
     text_fingerprints: Collection[int] = (),
-    text_keys: Collection[int] = (),
+    links: ErasureEntry | None = None,
     store_url: str | None = None,
 ) -> ErasureReport:
     """Keep the queries with these query IDs, clients or matters out of all later uploads, also rows logged later.
@@ -103,9 +102,10 @@ def erase_rows(
     With `credentials`, the coordinator then refuses any copy of the ledger from before the erasure. Cached embeddings
     of the rows' text are deleted from the state directory, the default cache and `cache_directory`.
     `decision_hashes` are the query IDs of further rows that are known to have one of these identifiers, and
-    `decision_ids` their plain form, for the nodes. `text_fingerprints` and `text_keys` are those of an ErasureEntry.
+    `text_fingerprints` their texts. `links` has the decisions and texts that the nodes have found.
     """
-    entry = create_erasure_entry(identifiers).add_decisions(frozenset(decision_hashes) - {0}, decision_ids)
+    entry = create_erasure_entry(identifiers).add_decisions(frozenset(decision_hashes) - {0}, ())
+    entry = entry.add_links(links or ErasureEntry()).add_texts(text_fingerprints)
     if not entry.identifiers:
         raise InvalidInputError("no query ID, client or matter was given")
     store = LedgerStore(state_directory, store_url, credentials)
@@ -125,7 +125,6 @@ def erase_rows(
         cache_directories = sorted(list_cache_directories(store.directory) | {cache_directory or store.directory})
         records = LedgerRecords(store, cache_directories)
         ledger = records.ledger
-        entry = entry.add_texts(text_fingerprints, text_keys)
         report = _describe_erasure(ledger, store, identifiers, records.find_queries(entry))
         if dry_run:
             return report
@@ -137,6 +136,7 @@ def erase_rows(
             entry = entry.create_repeat()
         # Before any repeated request, so that the erasure holds even if the coordinator is down.
         store.erasure_log.apply_entry(entry, [records, CacheRecords(cache_directories)])
+        record_log_texts(store)
         if credentials:
             with CoordinatorConnection(credentials) as connection:
                 session = LedgerSession(connection, store)
@@ -144,6 +144,19 @@ def erase_rows(
                 session.check_ledger(ledger.header)
                 session.advance_ledger(ledger.header)
     return report
+
+
+def record_log_texts(store: LedgerStore) -> None:
+    """Add an entry with the texts that the log has of the erasures since the last call. Call this with the lock."""
+    # Imported on use, as in `open_source`.
+    from fedrouter.client.erasure.log_texts import LogTexts
+
+    store.erasure_log.finish_entries([LogTexts(store)])
+
+
+def list_text_entries(state_directory: Path) -> list[ErasureEntry]:
+    """Return the entries that only add texts to an erasure."""
+    return [entry for entry in ErasureLog(state_directory).read_entries() if entry.texts and not entry.has_records()]
 
 
 def _refuse_backup(store: LedgerStore, credentials: Credentials) -> None:

@@ -10,7 +10,7 @@ from fedrouter.client.identity.encoding import compute_signatures
 from fedrouter.client.identity.row_identifier import key_text_digests
 from fedrouter.client.identity.signature_search import compute_distance
 from fedrouter.client.ledger.retirement import find_erased_queries
-from fedrouter.client.ledger.state import Ledger
+from fedrouter.client.ledger.state import SIGNATURE_WORD_COUNT, Ledger
 from fedrouter.embedders.text_digest import compute_text_digest
 from fedrouter.formats.erasure_log import ErasedSet, ErasureEntry
 from fedrouter.numerics.arrays import Array
@@ -34,12 +34,32 @@ def list_signatures(ledger: Ledger, queries: NDArray[np.intp]) -> list[tuple[Arr
 def add_ledger_texts(entry: ErasureEntry, ledger: Ledger) -> ErasureEntry:
     """Return `entry` with the fingerprints of the texts that `ledger` knows under its identifiers."""
     digests = _list_keyed_digests(ledger, find_erased_queries(ledger, ErasedSet([entry])))
-    return entry.add_texts(digests.tolist(), [ledger.header.text_key])
+    return entry.add_texts(digests, [ledger.header.text_key])
 
 
 def _list_keyed_digests(ledger: Ledger, queries: Array) -> Array:
     texts = ledger.text_digests.values
     return np.asarray(texts["hash"][np.isin(texts["query"], queries)])
+
+
+class RecordSignatures:
+    """The signatures of the erased queries that nodes hold. One takes 32 bytes, and its embedding up to thousands."""
+
+    def __init__(self, ledger: Ledger) -> None:
+        origins = [origin for origin, _ in list_signatures(ledger, np.empty(0, np.intp))]
+        self._origins = {len(origin): origin.copy() for origin in origins}
+        self._contents: dict[int, bytearray] = {}
+
+    def add_embeddings(self, embeddings: NDArray[np.float32]) -> None:
+        origin = self._origins.setdefault(dimension := embeddings.shape[1], np.zeros(dimension, np.int16))
+        self._contents.setdefault(dimension, bytearray()).extend(compute_signatures(embeddings, origin).tobytes())
+
+    def list_spaces(self) -> list[tuple[Array, Array]]:
+        """Return the same form as `list_signatures`."""
+        return [
+            (self._origins[dimension], np.frombuffer(content, np.uint64).reshape(-1, SIGNATURE_WORD_COUNT))
+            for dimension, content in self._contents.items()
+        ]
 
 
 class ErasedQueries:
@@ -54,13 +74,9 @@ class ErasedQueries:
         pairs = zip(ledger.header.list_embedders(), self._spaces, strict=True)
         self.embedder_specs = [spec for spec, (_, signatures) in pairs if spec and len(signatures)]
 
-    def add_embeddings(self, embeddings: NDArray[np.float32]) -> None:
-        """Add queries that the ledger has not read."""
-        indices = [index for index, (origin, _) in enumerate(self._spaces) if len(origin) == embeddings.shape[1]]
-        empty_space = np.zeros(embeddings.shape[1], np.int16), self._spaces[0][1][:0]
-        origin, signatures = self._spaces.pop(indices[-1]) if indices else empty_space
-        self._spaces.append((origin, np.concatenate([signatures, compute_signatures(embeddings, origin)])))
-        self._indexes.clear()
+    def add_signatures(self, signatures: RecordSignatures) -> None:
+        """Add queries that the ledger may not have read."""
+        self._spaces += signatures.list_spaces()
 
     def select_texts(self, texts: Sequence[str]) -> set[str]:
         """Return the erased ones of `texts`, by their digests. A text's vector changes with the firm's word list."""
@@ -82,17 +98,24 @@ class ErasedQueries:
         for space, (origin, known) in enumerate(self._spaces):
             if len(rows) and len(origin) == embeddings.shape[1]:
                 if space not in self._indexes:
-                    order = np.argsort(keys := _compute_part_keys(known).ravel())
-                    self._indexes[space] = keys[order], order // _PART_COUNT
+                    self._indexes[space] = _create_index(known)
                 signatures = compute_signatures(embeddings[rows], origin)
-                keys = _compute_part_keys(signatures)
+                keys = np.stack([_compute_part_keys(signatures, part) for part in range(_PART_COUNT)])
                 is_match[rows] |= _find_matches(known, *self._indexes[space], signatures, keys, max_distance)
         return is_match
 
 
-def _compute_part_keys(signatures: Array) -> Array:
-    parts = signatures.view(np.uint8)[:, : 3 * _PART_COUNT].reshape(-1, _PART_COUNT, 3)
-    return np.asarray(parts @ [1, 1 << 8, 1 << 16] + (np.arange(_PART_COUNT) << 24))
+def _create_index(signatures: Array) -> tuple[Array, Array]:
+    """Return, for each part, its sorted keys and their rows."""
+    keys, rows = np.empty((2, _PART_COUNT, len(signatures)), np.uint32)
+    for part in range(_PART_COUNT):
+        rows[part] = np.argsort(part_keys := _compute_part_keys(signatures, part))
+        keys[part] = part_keys[rows[part]]
+    return keys, rows
+
+
+def _compute_part_keys(signatures: Array, part: int) -> Array:
+    return np.asarray(signatures.view(np.uint8)[:, 3 * part : 3 * part + 3] @ np.array([1, 1 << 8, 1 << 16], np.uint32))
 
 
 @njit(cache=True, nogil=True)
@@ -101,9 +124,10 @@ def _find_matches(
 ) -> Array:
     is_match = np.zeros(len(signatures), np.bool_)
     for row in range(len(signatures)):
-        for key in keys[row]:
-            index = np.searchsorted(known_keys, key)
-            while not is_match[row] and index < len(known_keys) and known_keys[index] == key:
-                is_match[row] = compute_distance(known, known_rows[index], signatures, row) <= max_distance
+        for part in range(len(keys)):
+            key = keys[part, row]
+            index = np.searchsorted(known_keys[part], key)
+            while not is_match[row] and index < len(known) and known_keys[part, index] == key:
+                is_match[row] = compute_distance(known, known_rows[part, index], signatures, row) <= max_distance
                 index += 1
     return is_match

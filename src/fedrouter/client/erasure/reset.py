@@ -149,7 +149,7 @@ def _copy_erased_queries(old_ledger: Ledger, ledger: Ledger) -> None:
     if not len(queries := find_erased_queries(old_ledger, erased_set)):
         return
     for table in (old_ledger.query_ids.values, old_ledger.clients_and_matters.values):
-        tags = table[np.isin(table["hash"], np.fromiter(erased_set.all_digests, np.uint64))]
+        tags = table[erased_set.all_digests.find_members(table["hash"])]
         tags = tags[np.isin(tags["query"], queries)]
         records = ledger.clients_and_matters.extend(len(tags))
         records["hash"], records["query"] = tags["hash"], first_query + np.searchsorted(queries, tags["query"])

@@ -15,6 +15,7 @@ from fedrouter.client.ledger.retirement import find_erased_queries, find_known_i
 from fedrouter.client.ledger.state import LABEL_BITS, NO_INDEX, Ledger, WithholdReason
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.embedders.cache import (
+    QUERY_ID_MASK,
     erase_cached_embeddings,
     list_cache_identifiers,
     list_cached_text_hashes,
@@ -34,8 +35,9 @@ class CacheRecords:
         self._directories = directories
 
     def find_records(self, entry: ErasureEntry) -> StoreMatches:
-        identifiers = list_cache_identifiers(ErasedSet([entry]))
-        digests = frozenset[int]().union(*(list_cached_text_hashes(path, identifiers) for path in self._directories))
+        erased_set = ErasedSet([entry])
+        parts = (list_cached_text_hashes(path, list_cache_identifiers(erased_set)) for path in self._directories)
+        digests = frozenset[int]().union(*parts)
         return StoreMatches(len(digests), text_digests=digests)
 
     def redact_records(self, entry: ErasureEntry) -> int:
@@ -109,14 +111,15 @@ def _tag_cached_queries(ledger: Ledger, cache_directories: Sequence[Path], erase
     """
     if not ledger.queries.count:
         return
-    origin, search, digests = ledger.origin.values, None, list_cache_identifiers(erased_set)
+    origin, search = ledger.origin.values, None
     is_tagged = np.zeros(ledger.queries.count, np.bool_)
     is_tagged[find_erased_queries(ledger, erased_set)] = True
     for directory in cache_directories:
-        for value, embeddings in read_cached_embeddings(directory, digests, len(origin)):
+        for value, embeddings in read_cached_embeddings(directory, list_cache_identifiers(erased_set), len(origin)):
             search = search or MissingQueries(ledger.signatures.values, np.ones_like(is_tagged), None)
             queries = search.find_nearest_queries(compute_signatures(embeddings, origin), MAX_DUPLICATE_DISTANCE)
             queries = np.unique(queries[(queries != NO_INDEX) & ~is_tagged[queries]])
             # Unlike `query_ids`, this table does not take part in identifying rows.
             records = ledger.clients_and_matters.extend(len(queries))
-            records["hash"], records["query"] = digests[value], queries
+            records["hash"] = value if value in erased_set.all_digests else value ^ QUERY_ID_MASK
+            records["query"] = queries

@@ -32,6 +32,7 @@ from fedrouter.client.ledger.state import (
 from fedrouter.embedders.text_digest import apply_digest_key
 from fedrouter.formats.erasure_log import ErasedSet, ErasureEntry
 from fedrouter.formats.identifiers import Identifier, IdentifierKind
+from fedrouter.formats.packed_sets import merge_digests
 from fedrouter.numerics.arrays import Array
 
 _ABSENT_ROWS_PER_REMAINING_ROW = 2
@@ -48,16 +49,16 @@ class Liveness(NamedTuple):
 def find_tagged_queries(table: GrowableArray, hashes: Collection[int]) -> NDArray[np.intp]:
     """Return the queries with one of `hashes` in `table`, one of the ledger's identifier tables."""
     records = table.values
-    return np.unique(records["query"][np.isin(records["hash"], np.fromiter(hashes, np.uint64))]).astype(np.intp)
+    return np.unique(records["query"][merge_digests(hashes).find_members(records["hash"])]).astype(np.intp)
 
 
 def find_erased_queries(ledger: Ledger, erased_set: ErasedSet) -> NDArray[np.intp]:
     """Return the queries that had a row with an erased query ID, client or matter, or that have an erased text."""
-    digests = apply_digest_key(np.fromiter(erased_set.text_fingerprints, np.uint64), ledger.header.text_key)
+    digests = apply_digest_key(erased_set.text_fingerprints.values, ledger.header.text_key)
     queries = (
         find_tagged_queries(ledger.query_ids, erased_set.get_digests("query_id")),
         find_tagged_queries(ledger.clients_and_matters, erased_set.all_digests),
-        find_tagged_queries(ledger.text_digests, digests.tolist()),
+        find_tagged_queries(ledger.text_digests, digests),
     )
     return np.unique(np.concatenate(queries))
 
@@ -138,11 +139,11 @@ def add_erased_copies(ledger: Ledger, query_indices: Array) -> Array:
 def record_erased_digests(ledger: Ledger, keyed_digests: Array) -> None:
     """Add an erasure entry for the texts that none has, such as those of rows that were unread at the erasure."""
     header = ledger.header
-    known_digests = np.fromiter(ErasedSet(header.erasures).text_fingerprints, np.uint64)
+    known_digests = ErasedSet(header.erasures).text_fingerprints.values
     new_digests = np.setdiff1d(
         keyed_digests, np.append(known_digests, apply_digest_key(known_digests, header.text_key))
     )
-    header.add_erasures([ErasureEntry().add_texts(filter(None, new_digests.tolist()), [header.text_key])])
+    header.add_erasures([ErasureEntry().add_texts(new_digests[new_digests != 0], [header.text_key])])
 
 
 def withdraw_queries(ledger: Ledger, query_indices: Array, reason: WithholdReason) -> None:

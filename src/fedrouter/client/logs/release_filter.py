@@ -46,9 +46,9 @@ class ReleaseFilter:
 
     def find_erased_rows(self, labels: RowLabels, id_hashes: Array | None, row_count: int) -> NDArray[np.bool_]:
         """Return which rows have an erased client or matter, or an erased one of `id_hashes`."""
-        is_erased, erased_ids = np.zeros(row_count, np.bool_), self.erased_set.get_digests("query_id")
+        is_erased, erased_ids = np.zeros(row_count, np.bool_), self.erased_set.query_id_digests
         if id_hashes is not None and erased_ids:
-            is_erased = np.isin(id_hashes, np.fromiter(erased_ids, np.uint64))
+            is_erased = erased_ids.find_members(id_hashes)
         for kind, kind_labels in labels.by_kind.items() if self.erased_set else ():
             is_erased[kind_labels.find_rows(self.erased_set.get_digests(kind))] = True
         return is_erased

@@ -228,6 +228,17 @@ class FileLog:
             convert = partial(convert_words, self._create_converter(part, (), self.detect_embedding_space()))
             yield from (words for _, words in part.map_batches(request, convert, selection))
 
+    def map_main_batches(
+        self, create_request: Callable[[LogConfig], FieldRequest], convert: Callable[[RowConverter, RawBatch], ResultT]
+    ) -> Iterator[ResultT]:
+        """Yield `convert` of each batch of the log without its feedback, for a caller that needs no model or vector."""
+        converter = self._create_converter(
+            part := self._listed_parts[0], (), EmbeddingSpace(DEFAULT_EMBEDDING_SPACE_NAME)
+        )
+        yield from (
+            result for _, result in part.map_batches(create_request(part.config), partial(convert, converter), None)
+        )
+
     def get_party_words(self) -> bytes:
         return self.word_list.party_words if self.word_list else b""
 
@@ -254,7 +265,8 @@ class FileLog:
     def _locate_totals(self, name: str) -> tuple[Path, object]:
         """Return their path, and what they depend on beside the log."""
         assert self._cache_directory is not None
-        context = self.erased_set.all_digests, self.erased_set.get_digests("query_id"), self.erased_set.text_digests
+        digest_sets = self.erased_set.all_digests, self.erased_set.query_id_digests
+        context = *(xxhash.xxh3_64_intdigest(part.to_bytes()) for part in digest_sets), self.erased_set.text_digests
         return self._cache_directory / LOG_CACHE_NAME / name, context
 
     def get_common_words(self) -> bytes | None:

@@ -40,6 +40,7 @@ from fedrouter.embedders.text_digest import find_erased_digests
 from fedrouter.formats.erasure_log import ErasedSet
 from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.identifiers import IdentifierKind
+from fedrouter.formats.packed_sets import merge_digests
 from fedrouter.formats.period_sums import INITIAL_PERIOD
 from fedrouter.numerics import heap
 from fedrouter.numerics.arrays import Array
@@ -200,9 +201,7 @@ class _Ingestion:
         # The time of the newest row that this pass has read of each known query, or 0.
         self._newest_times_seconds = np.zeros(ledger.queries.count, np.uint32)
         self._erased_set = erased_set = ErasedSet(ledger.header.erasures)
-        self._erased_hashes = [
-            np.fromiter(erased_set.get_digests(kind), np.uint64) for kind in get_args(IdentifierKind)
-        ]
+        self._erased_hashes = [merge_digests(erased_set.get_digests(kind)) for kind in get_args(IdentifierKind)]
         self._barred_text_hashes = np.array(ledger.header.barred_text_hashes, np.uint64)
         for array in (ledger.rows, ledger.evaluations, ledger.queries, ledger.signatures, ledger.text_digests):
             array.reserve(total_row_count - array.count)
@@ -339,7 +338,7 @@ class _Ingestion:
             if (is_repeat := is_given & ~is_new).any():
                 self._repeated_queries.append(query_indices[is_repeat])
             if len(erased_hashes):
-                erased_queries = query_indices[np.isin(hashes, erased_hashes)]
+                erased_queries = query_indices[erased_hashes.find_members(hashes)]
                 ledger.withhold_queries(erased_queries, WithholdReason.ERASED)
                 self._erased_queries.append(erased_queries)
 

@@ -22,6 +22,7 @@ from fedrouter.client.erasure.exclusion import (
     withdraw_unembedded_queries,
     withhold_cut_queries,
 )
+from fedrouter.client.erasure.log_location import record_log_location
 from fedrouter.client.identity.feedback_copies import FeedbackCopies
 from fedrouter.client.ledger.cell_costs import CostBases
 from fedrouter.client.ledger.cells import CellCutter, compute_current_values
@@ -157,6 +158,7 @@ def summarize_log(
     store = LedgerStore(parse_path("state_directory", state_directory))
     with store.hold_lock():
         source = open_source(log, log_config, store, embedding_space.name if embedding_space else None)
+        record_log_location(store, log, log_config)
         pool, tasks = parse_model_pool(models), None if tasks is None else parse_tasks(tasks)
         if spec := None if embedder is None else resolve_embedder(embedder):
             spec.embedding_space.check_match(embedding_space or spec.embedding_space, "the parameter embedding_space")

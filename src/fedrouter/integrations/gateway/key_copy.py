@@ -15,6 +15,7 @@ from fedrouter.errors import FedRouterError
 from fedrouter.firm_store.core import STORE_FILE_NAME, FirmStore
 from fedrouter.firm_store.keys import GatewayKey, load_keys, revoke_lost_keys, save_keys
 from fedrouter.formats.files import write_file_atomically
+from fedrouter.router.state.identity import find_floor_path
 from fedrouter.router.state.locks import hold_lock, open_private_file
 
 _FILE_NAME, COPY_SUFFIX = "keys.json", ".keys"
@@ -33,6 +34,13 @@ def save_key_copy(path: Path, keys: Iterable[GatewayKey]) -> None:
         saved_keys = _read_key_copy(path)
         if (merged_keys := _merge_keys(saved_keys or {}, keys)) != saved_keys:
             write_file_atomically(path, msgspec.json.encode(_KeyFile(2, list(merged_keys.values()))))
+
+
+def update_key_copies(store: FirmStore, data_directory: Path) -> None:
+    """Give the existing copies of a gateway, which may be stopped, the changes that `store` has."""
+    floor_paths = [path.with_suffix(COPY_SUFFIX)] if (path := find_floor_path(data_directory)) else []
+    for copy_path in filter(Path.exists, [data_directory / _FILE_NAME, *floor_paths]):
+        save_key_copy(copy_path, store.run(load_keys)[1] or ())
 
 
 def _read_key_copy(path: Path) -> dict[str, GatewayKey] | None:

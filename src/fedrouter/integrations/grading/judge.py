@@ -25,7 +25,7 @@ from fedrouter.formats.identifiers import (
     parse_labels,
 )
 from fedrouter.formats.messages import FederationStatus
-from fedrouter.formats.usage import UsageRecord, compute_decision_digest
+from fedrouter.formats.usage import UsageRecord, get_record_decision_id
 from fedrouter.http.transport import CoordinatorConnection
 from fedrouter.integrations.gateway.completions import FinishedExchange
 from fedrouter.integrations.gateway.endpoints import Upstream
@@ -242,7 +242,7 @@ def _has_client(settings: JudgeSettings, data_directory: Path) -> bool:
 def _is_erased(exchange: FinishedExchange, erased_set: ErasedSet) -> bool:
     """The judge gets the whole conversation, so an erased text in any turn counts, under any label."""
     request, usage = exchange.request, exchange.usage
-    if compute_decision_digest(usage.decision_id) in erased_set.get_digests("query_id"):
+    if erased_set.has_query_id(get_record_decision_id(usage.decision_id)):
         return True
     if erased_set.has_labels(parse_labels(usage.client, usage.matter)):
         return True

@@ -142,7 +142,7 @@ class UsageReader:
         return recipients.list_recipients(self._store.run(list_deliveries, labels, self._local_records), client)
 
     def search_client(self, client: str) -> ClientSearch:
-        erased_set, providers = ErasedSet(self._store.run(load_erasures)), set[str]()
+        erased_set, providers = ErasedSet(self._store.run(load_erasures, needs_texts=False)), set[str]()
         if erased_set:
             providers = {entry.provider for entry in self._store.run(list_deliveries, [""], self._local_records)}
             providers -= {"", *(entry.provider for entry in self.read_recipients(client))}

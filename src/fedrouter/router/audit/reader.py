@@ -145,24 +145,14 @@ def parse_decision_id(decision_id: str) -> tuple[str, int, str | None]:
     return match[1], int(match[2]), match[3]
 
 
-def find_record(
-    location: Path | SegmentSource, decision_id: str, segments_by_stream: dict[str, list[Segment]] | None = None
-) -> AuditRecord:
+def find_record(location: Path | SegmentSource, decision_id: str, segments: list[Segment] | None = None) -> AuditRecord:
     """Raise NotFoundError if another node made the decision, or its record was dropped or rotated out.
 
-    `segments_by_stream` caches the listings between calls, because a large log has tens of thousands of segments.
+    `segments` are those of the decision's stream, if the caller has listed them.
     """
     stream_id, sequence, _ = parse_decision_id(decision_id)
-    if segments_by_stream and (segments := segments_by_stream.get(stream_id)):
-        with contextlib.suppress(InvalidAuditLogError, NotFoundError):  # The record may be in a later segment.
-            return _read_record(location, stream_id, sequence, segments)
-    if (segments := open_source(location).list_segments(stream_id)) and segments_by_stream is not None:
-        segments_by_stream[stream_id] = segments
-    return _read_record(location, stream_id, sequence, segments)
-
-
-def _read_record(location: Path | SegmentSource, stream_id: str, sequence: int, segments: list[Segment]) -> AuditRecord:
     decision_id, source = f"{stream_id}-{sequence}", open_source(location)
+    segments = source.list_segments(stream_id) if segments is None else segments
     index = bisect.bisect_right(segments, sequence, key=lambda segment: segment.first_sequence) - 1
     missing_error = NotFoundError(
         f"decision_id={decision_id} is not in this node's audit log: another node made it, or it is no longer kept"

@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterable, Iterator
 from typing import NamedTuple
 
 from fedrouter.formats.erasure_log import RecordSelection, create_erasure_entry
+from fedrouter.formats.packed_sets import merge_decisions
 from fedrouter.policy.table.kernels import NO_MODEL
 from fedrouter.router.audit.reader import get_contexts, get_decisions, get_queries
 from fedrouter.router.erasure.audit_blocks import create_row_selector
@@ -26,7 +27,7 @@ def find_other_attempts(store: AuditStore, query_ids: Iterable[str], has_answer:
     if not (short_ids := create_erasure_entry({"query_id": query_ids}).decision_ids):
         return []
     requests_by_key: dict[tuple[int, int, str, bytes], list[dict[str, int]]] = {
-        attempt.key: [] for attempt in _read_attempts(store, RecordSelection(decision_ids=short_ids))
+        attempt.key: [] for attempt in _read_attempts(store, RecordSelection(decision_ids=merge_decisions(short_ids)))
     }
     labels = {matter or client for client, matter, *_ in requests_by_key}
     selection = RecordSelection(frozenset(labels - {0}), label_patterns=frozenset([(False, False)] * (0 in labels)))

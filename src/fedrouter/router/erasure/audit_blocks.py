@@ -1,7 +1,7 @@
 """Runs of audit records, in which an erasure selects by label and sequence number before it decodes any query."""
 
-import collections
 import functools
+import itertools
 import os
 from collections.abc import Callable, Iterator, Mapping
 from io import FileIO
@@ -10,7 +10,6 @@ from typing import NamedTuple
 import numpy as np
 
 from fedrouter.formats.erasure_log import RecordSelection
-from fedrouter.formats.identifiers import DECISION_ID_PATTERN
 from fedrouter.numerics.arrays import QUERY_ZERO_POINT, Array
 from fedrouter.router.audit.label_sets import LabelTable
 from fedrouter.router.audit.reader import count_records, get_contexts, get_record_size, parse_records, read_records
@@ -52,10 +51,13 @@ class AuditBlock(NamedTuple):
         keys = {*values[values != 0].tolist(), *unlabeled_patterns.tolist()}
         return sorted(keys | {TORN_KEY} if self._list_torn_rows() else keys)
 
-    def redact_record(self, row: int) -> None:
-        record = redact_records(self.records[row : row + 1], self.header.dimension)
-        record["checksum"] += ~self.is_intact[row]  # A damaged record must not become valid.
-        self.write_content(row * record.itemsize, record.tobytes())
+    def redact_rows(self, rows: Array) -> None:
+        """`rows` ascend. Consecutive ones take one write."""
+        records = redact_records(self.records[rows], self.header.dimension)
+        records["checksum"] += ~self.is_intact[rows]  # A damaged record must not become valid.
+        starts = np.flatnonzero(np.diff(rows, prepend=-2) != 1).tolist()
+        for start, end in itertools.pairwise([*starts, len(rows)]):
+            self.write_content(int(rows[start]) * records.itemsize, records[start:end].tobytes())
 
     def erase_torn_records(self) -> "AuditBlock":
         """Zero the records that begin in zeros. They can hold an erased query, and have no use."""
@@ -77,19 +79,10 @@ def list_selected_keys(selection: RecordSelection, label_table: LabelTable) -> l
     return [*selection.digests, *set_ids, *(int(_encode_patterns(*pattern)) for pattern in selection.label_patterns)]
 
 
-def group_sequences(selection: RecordSelection) -> dict[str, Array]:
-    """Return the sorted sequence numbers of the selected decisions, by stream."""
-    sequences = collections.defaultdict(list)
-    for match in filter(None, map(DECISION_ID_PATTERN.fullmatch, selection.decision_ids)):
-        sequences[match[1]].append(int(match[2]))
-    return {stream_id: np.sort(values) for stream_id, values in sequences.items()}
-
-
 def create_row_selector(selection: RecordSelection | None) -> Callable[[AuditBlock], Array]:
     """Return a function that gives the indices of a block's selected records."""
     if selection is None:
         return lambda block: np.arange(len(block.records))
-    sequences_by_stream = group_sequences(selection)
     label_table: LabelTable | None = None
     keys = frozenset[int]()
 
@@ -102,10 +95,7 @@ def create_row_selector(selection: RecordSelection | None) -> Callable[[AuditBlo
         is_selected = np.array([pattern in keys for pattern in range(_FULLY_LABELED_PATTERN + 1)])[patterns]
         for value in keys.intersection(values[values != 0].tolist()):
             is_selected |= (values == np.uint64(value)).any(axis=0)
-        if (sequences := sequences_by_stream.get(block.stream_id)) is not None:
-            start, end = np.searchsorted(sequences, [block.sequences[0], block.sequences[-1] + 1])
-            is_selected |= np.isin(block.sequences, sequences[start:end])
-        return np.flatnonzero(is_selected)
+        return np.flatnonzero(is_selected | selection.decision_ids.find_sequences(block.stream_id, block.sequences))
 
     return select_rows
 

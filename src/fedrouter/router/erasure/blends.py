@@ -36,7 +36,7 @@ class BlendFilter:
         is_erased = np.zeros(len(blend.quality), np.bool_)
         is_uncertain = np.full_like(is_erased, blend.details is None and bool(kinds))
         if (details := blend.details) is not None:
-            is_erased |= np.isin(details.query_id_hashes, np.fromiter(erased_set.get_digests("query_id"), np.uint64))
+            is_erased |= erased_set.query_id_digests.find_members(details.query_id_hashes)
             for kind, column in zip(LABEL_KINDS, (details.client_hashes, details.matter_hashes), strict=True):
                 is_erased |= np.isin(column, blend.list_label_values(erased_set.get_digests(kind)))
                 if blend.format_version < 4:

@@ -6,12 +6,13 @@ Both are overwritten in place, so a running writer keeps its offsets.
 import abc
 import contextlib
 import fcntl
+import functools
 import itertools
 import os
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass
 from io import FileIO
 from pathlib import Path
-from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -20,7 +21,13 @@ from numpy.typing import NDArray
 from fedrouter.embedders.text_encryption import DigestDecryptor, get_key_directory
 from fedrouter.firm_store import grades
 from fedrouter.firm_store.core import FirmStore
-from fedrouter.formats.erasure_log import ErasureEntry, RecordSelection, StoreMatches, select_erased_records
+from fedrouter.formats.erasure_log import (
+    ErasureEntry,
+    RecordSelection,
+    StoreMatches,
+    merge_matches,
+    select_erased_records,
+)
 from fedrouter.formats.identifiers import (
     HASH_PREFIX,
     Identifier,
@@ -30,6 +37,7 @@ from fedrouter.formats.identifiers import (
     parse_hash,
 )
 from fedrouter.formats.key_files import load_keys
+from fedrouter.formats.packed_sets import StreamRows, group_decision_ids, merge_digests, select_decisions
 from fedrouter.numerics.arrays import Array
 from fedrouter.router.audit.label_sets import LabelTable, get_label_value, parse_label
 from fedrouter.router.audit.reader import get_queries
@@ -58,42 +66,81 @@ class _StoredRow(msgspec.Struct, frozen=True, gc=False):
         return parse_hash(self.text_digest or "") or decryptor.decrypt_digests(self.encrypted_digests or "")[0]
 
 
-class RecordChunk(NamedTuple):
+@dataclass
+class RecordChunk:
     """Records of one file. `label_values` has a row for each of LABEL_KINDS, and `label_table` explains its values.
 
     A calibration row is no decision. It has the query ID of the firm's log, which other queries may reuse.
+    The IDs and the embeddings are computed at their first use, because most searches need neither.
     """
 
-    decision_ids: list[str]
-    id_digests: NDArray[np.uint64]
+    list_decision_ids: Callable[[], list[str]]
+    hash_decision_ids: Callable[[list[str]], Iterable[int]]
+    rows_by_stream: dict[str, StreamRows]
     is_decision: NDArray[np.bool_]
     label_values: NDArray[np.uint64]
     label_table: LabelTable
-    embeddings: NDArray[np.float32]
-    redact_record: Callable[[int], None]
+    decode_embeddings: Callable[[], NDArray[np.float32]]
+    redact_rows: Callable[[Array], None]  # Takes ascending indices.
     text_digests: NDArray[np.uint64]  # 0 for a record without one.
 
-    def find_erased(self, entry: ErasureEntry) -> NDArray[np.bool_]:
-        """Return which records belong to `entry`, and still have a query or a label.
+    @functools.cached_property
+    def decision_ids(self) -> list[str]:
+        return self.list_decision_ids()
 
-        An untyped digest matches no label: it may be another kind's, and the record would be lost for good.
-        """
-        is_erased = _find_values(self.id_digests, entry.get_digests("query_id"))
-        linked_digests = entry.decision_digests | entry.get_digests("untyped")
-        is_erased |= self.is_decision & _find_values(self.id_digests, linked_digests)
-        for kind, values in zip(LABEL_KINDS, self.label_values, strict=True):
-            digests = entry.get_digests(kind)
-            set_ids = {value for value, members in self.label_table.items() if not digests.isdisjoint(members)}
-            is_erased |= _find_values(values, digests | set_ids)
-        is_erased[is_erased] = self.label_values[:, is_erased].any(axis=0) | self.embeddings[is_erased].any(axis=1)
+    @functools.cached_property
+    def id_digests(self) -> NDArray[np.uint64]:
+        return np.fromiter(self.hash_decision_ids(self.decision_ids), np.uint64)
+
+    @functools.cached_property
+    def embeddings(self) -> NDArray[np.float32]:
+        return self.decode_embeddings()
+
+    def find_erased(self, entry: ErasureEntry) -> NDArray[np.bool_]:
+        """Return which records belong to `entry`, and still have a query or a label."""
+        is_erased = self.find_erased_labels(entry)
+        if digests := entry.get_digests("query_id"):
+            is_erased |= _find_values(self.id_digests, digests)
+        for digests in filter(None, (entry.digests_without_ids, entry.get_digests("untyped"))):
+            is_erased |= self.is_decision & _find_values(self.id_digests, digests)
+        for stream_id, (rows, sequences) in self.rows_by_stream.items():
+            is_erased[rows] |= entry.decisions.find_sequences(stream_id, sequences)
+        if (is_unlabeled := is_erased & ~self.label_values.any(axis=0)).any():
+            is_erased[is_unlabeled] = self.embeddings[is_unlabeled].any(axis=1)
         return is_erased
 
-    def list_identifiers(self, is_selected: Array) -> set[Identifier]:
-        identifiers = {Identifier("query_id", digest) for digest in self.id_digests[is_selected].tolist()}
+    def find_erased_labels(self, entry: ErasureEntry) -> NDArray[np.bool_]:
+        """An untyped digest matches no label: it may be another kind's, and the record would be lost for good."""
+        is_erased = np.zeros_like(self.is_decision)
         for kind, values in zip(LABEL_KINDS, self.label_values, strict=True):
-            for value in set(values[is_selected].tolist()):
+            if digests := entry.get_digests(kind):
+                erased_values = [value for value in set(values.tolist()) if digests & self._list_members(value)]
+                is_erased |= np.isin(values, np.array(erased_values, np.uint64))
+        return is_erased
+
+    def _list_members(self, label_value: int) -> set[int]:
+        return {label_value, *self.label_table.get(label_value, ())}
+
+    def create_matches(self, entry: ErasureEntry, is_erased: Array, has_request_labels: bool) -> StoreMatches:
+        """`has_request_labels` means that no label was added after the request, as a grade's can be."""
+        id_digests = self.id_digests[is_erased].tolist() if entry.get_digests("query_id") else ()
+        identifiers = {Identifier("query_id", digest) for digest in id_digests}
+        for kind, values in zip(LABEL_KINDS, self.label_values, strict=True):
+            for value in set(values[is_erased].tolist()):
                 identifiers.update(Identifier(kind, digest) for digest in self.label_table.get(value, [value]))
-        return identifiers
+        has_other_id = is_erased & self.is_decision
+        for rows, _ in self.rows_by_stream.values():
+            has_other_id[rows] = False
+        return StoreMatches(
+            int(is_erased.sum()),
+            entry.identifiers & identifiers,
+            frozenset(self.id_digests[has_other_id].tolist() if has_other_id.any() else ()),
+            decision_ids=select_decisions(self.rows_by_stream, is_erased),
+            text_fingerprints=merge_digests(self.text_digests[is_erased & (self.text_digests != 0)]),
+            labeled_decisions=select_decisions(
+                self.rows_by_stream, self.find_erased_labels(entry) & has_request_labels
+            ),
+        )
 
 
 def find_other_labels(entry: ErasureEntry, has_client: Array, has_matter: Array) -> NDArray[np.bool_]:
@@ -117,6 +164,7 @@ class RecordStore(abc.ABC):
     """Implements ErasableStore. `select_more` names further records of an erasure, which no entry can identify."""
 
     name: str
+    has_request_labels = False
 
     def __init__(self, select_more: Callable[[RecordChunk], Array] | None = None) -> None:
         self.select_more = select_more
@@ -126,19 +174,10 @@ class RecordStore(abc.ABC):
         """With `is_writable`, also blank the torn records, which can hold an erased query and have no use."""
 
     def find_records(self, entry: ErasureEntry) -> StoreMatches:
-        record_count, identifiers, decision_digests = 0, set[Identifier](), set[int]()
-        decision_ids, fingerprints = set[str](), set[int]()
-        for chunk in self.read_chunks(self._get_selection(entry)):
-            is_erased = self._select_records(chunk, entry)
-            record_count += int(is_erased.sum())
-            identifiers |= chunk.list_identifiers(is_erased) & entry.identifiers
-            decision_digests.update(chunk.id_digests[is_erased & chunk.is_decision].tolist())
-            decision_ids.update(itertools.compress(chunk.decision_ids, is_erased & chunk.is_decision))
-            fingerprints.update(filter(None, chunk.text_digests[is_erased].tolist()))
-        return StoreMatches(
-            record_count, frozenset(identifiers), frozenset(decision_digests), decision_ids=frozenset(decision_ids),
-            text_fingerprints=frozenset(fingerprints),
-        )  # fmt: skip
+        return merge_matches(
+            chunk.create_matches(entry, self._select_records(chunk, entry), self.has_request_labels)
+            for chunk in self.read_chunks(self._get_selection(entry))
+        )
 
     def read_embeddings(self, entry: ErasureEntry) -> Iterator[NDArray[np.float32]]:
         for chunk in self.read_chunks(select_erased_records(entry)):
@@ -149,9 +188,9 @@ class RecordStore(abc.ABC):
     def redact_records(self, entry: ErasureEntry) -> int:
         record_count = 0
         for chunk in self.read_chunks(self._get_selection(entry), is_writable=True):
-            for index in np.flatnonzero(self._select_records(chunk, entry)).tolist():
-                chunk.redact_record(index)
-                record_count += 1
+            if len(rows := np.flatnonzero(self._select_records(chunk, entry))):
+                chunk.redact_rows(rows)
+                record_count += len(rows)
         return record_count
 
     def _get_selection(self, entry: ErasureEntry) -> RecordSelection | None:
@@ -207,7 +246,7 @@ class GradeStore(RecordStore):
             entries = ((key, msgspec.json.decode(content, type=_StoredRow)) for key, content in contents)
             for _, group in itertools.groupby(entries, lambda entry: len(entry[1].embedding)):
                 rows_by_key, indices = dict(group), list[int]()
-                yield _create_feedback_chunk(list(rows_by_key.values()), indices.append, decryptor)
+                yield _create_feedback_chunk(list(rows_by_key.values()), indices.extend, decryptor)
                 if indices:
                     keys = list(rows_by_key)
                     self._store.run(grades.delete_grades, [keys[index] for index in indices])
@@ -217,6 +256,7 @@ class AuditStore(RecordStore):
     """A redacted record loses its query and its labels. Its time and its decision stay."""
 
     name = "audit"
+    has_request_labels = True
 
     def __init__(self, location: Path | SegmentSource) -> None:
         super().__init__()
@@ -236,11 +276,12 @@ class AuditStore(RecordStore):
 
 
 def create_audit_chunk(block: AuditBlock, rows: Array) -> RecordChunk:
-    records, decision_ids = block.records[rows], block.format_ids(rows)
     return RecordChunk(
-        decision_ids, np.array(hash_short_decision_ids(decision_ids), np.uint64), np.ones(len(rows), np.bool_),
-        block.get_label_values()[:, rows], block.label_table, get_queries(records, block.header.dimension),
-        lambda index: block.redact_record(int(rows[index])), get_text_digests(records),
+        lambda: block.format_ids(rows), hash_short_decision_ids,
+        {block.stream_id: StreamRows(np.arange(len(rows)), block.sequences[rows])}, np.ones(len(rows), np.bool_),
+        block.get_label_values()[:, rows], block.label_table,
+        lambda: get_queries(block.records[rows], block.header.dimension),
+        lambda indices: block.redact_rows(rows[indices]), get_text_digests(block.records)[rows],
     )  # fmt: skip
 
 
@@ -287,17 +328,17 @@ def _read_rows(path: Path) -> Iterator[tuple[_StoredRow, int, int]]:
 def _create_file_chunk(
     file: FileIO, entries: list[tuple[_StoredRow, int, int]], decryptor: DigestDecryptor
 ) -> RecordChunk:
-    def redact_record(index: int) -> None:
-        _, offset, size = entries[index]
-        # The retention counts from the modification time, and the lock keeps a new row from changing that meanwhile.
-        with hold_lock(file):
-            redact_content(file, offset, b" " * (size - 1))
+    def redact_rows(indices: Array) -> None:
+        for _, offset, size in map(entries.__getitem__, indices.tolist()):
+            # The retention counts from the modification time, and the lock keeps a new row from changing that.
+            with hold_lock(file):
+                redact_content(file, offset, b" " * (size - 1))
 
-    return _create_feedback_chunk([row for row, _, _ in entries], redact_record, decryptor)
+    return _create_feedback_chunk([row for row, _, _ in entries], redact_rows, decryptor)
 
 
 def _create_feedback_chunk(
-    rows: list[_StoredRow], redact_record: Callable[[int], None], decryptor: DigestDecryptor
+    rows: list[_StoredRow], redact_rows: Callable[[Array], None], decryptor: DigestDecryptor
 ) -> RecordChunk:
     decision_ids, labels = [row.query_id for row in rows], [[row.client for row in rows], [row.matter for row in rows]]
     label_values = [
@@ -312,7 +353,8 @@ def _create_feedback_chunk(
     is_decision = np.array([not value.startswith(HASH_PREFIX) for value in decision_ids])
     embeddings = np.frombuffer(b"".join(row.embedding for row in rows), np.float32).reshape(len(rows), -1).copy()
     return RecordChunk(
-        decision_ids, np.array([hash_identifier("query_id", value) for value in decision_ids], np.uint64), is_decision,
-        np.array(label_values, np.uint64), label_table, embeddings, redact_record,
+        lambda: decision_ids, lambda values: (hash_identifier("query_id", value) for value in values),
+        group_decision_ids(decision_ids), is_decision, np.array(label_values, np.uint64), label_table,
+        lambda: embeddings, redact_rows,
         np.array([row.get_text_digest(decryptor) for row in rows], np.uint64),
     )  # fmt: skip

@@ -3,6 +3,7 @@
 from fedrouter.firm_store.core import FirmStore
 from fedrouter.firm_store.decision_keys import StoredDecisionKeys
 from fedrouter.firm_store.erasures import apply_stored_erasures, load_erasures
+from fedrouter.firm_store.key_erasure import KeyLabels
 from fedrouter.firm_store.usage_erasure import UsageLabels
 from fedrouter.formats.erasure_log import ErasableStore
 from fedrouter.router.erasure.blends import BlendFilter
@@ -19,7 +20,7 @@ def list_stored_records(store: FirmStore, blend_filter: BlendFilter | None = Non
         GradeStore(store),
         StoredDecisionKeys(store),
     ]
-    return [*shared_records * store.is_shared, UsageLabels(store)]
+    return [*shared_records * store.is_shared, KeyLabels(store), UsageLabels(store)]
 
 
 def finish_store_erasures(store: FirmStore) -> None:

@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedrouter.formats.erasure_log import ErasureEntry, RecordSelection
+from fedrouter.formats.packed_sets import merge_decisions
 from fedrouter.router.erasure.records import (
     AuditStore,
     FeedbackStore,
@@ -67,7 +68,7 @@ def find_unattributed_records(
                 matches.append(
                     (store.name, chunk.decision_ids[index], digest * bool(chunk.is_decision[index]), has_labels)
                 )
-    selection = RecordSelection(decision_ids=frozenset(match[1] for match in matches if match[2]))
+    selection = RecordSelection(decision_ids=merge_decisions(match[1] for match in matches if match[2]))
     for store in stores if selection.decision_ids else ():
         for chunk in store.read_chunks(selection) if store.name == FeedbackStore.name else ():
             for index, digest in enumerate(chunk.id_digests.tolist()):

@@ -20,7 +20,7 @@ from fedrouter.embedders.text_encryption import DigestEncryptor, get_key_directo
 from fedrouter.errors import ConflictError, FedRouterError, NotFoundError
 from fedrouter.formats.erasure_log import ErasedSet
 from fedrouter.formats.files import create_private_directory, sync_directory
-from fedrouter.formats.identifiers import hash_identifier, parse_labels
+from fedrouter.formats.identifiers import parse_labels
 from fedrouter.formats.key_files import KEY_SIZE, load_keys, save_key
 from fedrouter.formats.pricing import CostSource
 from fedrouter.router.audit.label_sets import get_label_value
@@ -101,8 +101,7 @@ def select_new_rows(
 
 
 def is_row_erased(row: FeedbackRow | StoredEvaluation, erased_set: ErasedSet) -> bool:
-    is_id_erased = hash_identifier("query_id", row.query_id) in erased_set.get_digests("query_id")
-    return is_id_erased or erased_set.has_labels(parse_labels(row.client, row.matter))
+    return erased_set.has_query_id(row.query_id) or erased_set.has_labels(parse_labels(row.client, row.matter))
 
 
 def _is_repeat(row: FeedbackRow | StoredEvaluation, stored_row: StoredEvaluation | FeedbackRow) -> bool:

@@ -22,8 +22,8 @@ from fedrouter.formats.table import TableHeader
 from fedrouter.numerics.arrays import QUERY_ZERO_POINT, Array
 from fedrouter.policy.table.kernels import FLAG_EXPLORED, NO_MODEL
 from fedrouter.router.audit.label_sets import get_label_value, list_stored_label_values
-from fedrouter.router.audit.reader import find_record, parse_decision_id
-from fedrouter.router.audit.segments import Segment
+from fedrouter.router.audit.listing import SegmentListing
+from fedrouter.router.audit.reader import parse_decision_id
 from fedrouter.router.feedback.decision_ids import DecisionRecord, get_blend_prefix
 from fedrouter.router.feedback.decryption import TokenDecryptor
 from fedrouter.router.feedback.files import FeedbackRow
@@ -42,11 +42,11 @@ class FeedbackLog:
     """It is thread-safe, and several processes may write at once."""
 
     def __init__(self, settings: NodeSettings, loader: TableLoader) -> None:
-        self._data_directory, self._loader = settings.data_directory, loader
+        self._loader = loader
         self._files, self._decryptor = open_feedback(settings), TokenDecryptor(settings)
         self._store = TableStore(settings.data_directory, settings.credentials.public_key)
         self._get_header = functools.lru_cache(64)(self._load_header)
-        self._segments_by_stream: dict[str, list[Segment]] = {}
+        self._listing = SegmentListing(settings.data_directory)
 
     def record_group(self, group: Sequence[Feedback]) -> list[FeedbackOutcome]:
         """Return once the rows are durable. A repeat changes nothing, and other values are a conflict."""
@@ -105,7 +105,7 @@ class FeedbackLog:
     def _read_audit_record(self, feedback: Feedback) -> DecisionRecord:
         """A damaged record counts as missing, because the request is valid and a retry cannot succeed."""
         try:
-            record = find_record(self._data_directory, feedback.decision_id, self._segments_by_stream)
+            record = self._listing.find_record(feedback.decision_id)
         except (InvalidAuditLogError, NotFoundError) as error:
             if error.code == "erased":
                 raise

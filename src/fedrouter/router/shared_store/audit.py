@@ -57,7 +57,7 @@ class AuditUploader:
         self._settings, self._store, self._directory = settings, settings.store, settings.data_directory
         self._follower_id, self._erasure_log = follower_id, open_erasure_log(settings.data_directory)
         self._erasure_count = 0
-        self._incomplete_entries: tuple[str | None, list[ErasureEntry]] = "", []
+        self._incomplete_entry: tuple[str | None, ErasureEntry] = None, ErasureEntry()
         self.clear_cache()
 
     def upload_segments(self, stream_id: str = "") -> None:
@@ -162,16 +162,19 @@ class AuditUploader:
 
     def _read_records(self, segment: Segment, file: FileIO, header: SegmentHeader, start: int, end: int) -> bytes:
         """Apply the erasures that have yet to reach the file, so that an upload never waits for them."""
-        if (signature := get_file_signature(self._erasure_log.path)) != self._incomplete_entries[0]:
-            self._incomplete_entries = signature, self._erasure_log.list_incomplete_entries(AuditStore.name)
-        entries = self._incomplete_entries[1]
+        if (signature := get_file_signature(self._erasure_log.path)) != self._incomplete_entry[0]:
+            self._incomplete_entry = (
+                signature,
+                merge_entries(self._erasure_log.list_incomplete_entries(AuditStore.name)),
+            )
+        entry = self._incomplete_entry[1]
         content = os.pread(file.fileno(), end - start, HEADER_SIZE + start)
-        if not entries or not content:
+        if not entry.has_records() or not content:
             return content
         block, copy = create_memory_block(segment.stream_id, header, {start: content}, self._label_table)
         chunk = create_audit_chunk(block, np.arange(len(block.records)))
-        for row in np.flatnonzero(chunk.find_erased(merge_entries(entries))).tolist():
-            block.redact_record(row)
+        if len(rows := np.flatnonzero(chunk.find_erased(entry))):
+            block.redact_rows(rows)
         return bytes(copy)
 
     def _upload_label_sets(self) -> None:

@@ -12,7 +12,6 @@ from fedrouter.router.erasure.audit_blocks import (
     TORN_KEY,
     AuditBlock,
     create_memory_block,
-    group_sequences,
     list_selected_keys,
 )
 from fedrouter.router.erasure.records import AuditStore
@@ -38,20 +37,21 @@ class StoredAuditStore(AuditStore):
         # The list waits for each upload that has not seen the latest erasure, so it comes before the search.
         segments, label_table = self.source.list_segments(), self.source.read_label_table()
         keys = list_selected_keys(selection, label_table) + [TORN_KEY] * is_writable
-        starts_by_name, sequences = self._store.run(audit.find_chunks, keys), group_sequences(selection)
-        segments = [entry for entry in segments if entry.get_name() in starts_by_name or entry.stream_id in sequences]
+        starts_by_name, decisions = self._store.run(audit.find_chunks, keys), selection.decision_ids
+        segments = [
+            entry for entry in segments if entry.get_name() in starts_by_name or entry.stream_id in decisions.boundaries
+        ]
         statuses = self._store.run(audit.get_statuses, list(map(Segment.get_name, segments)))
         segments = [entry for entry in segments if (status := statuses.get(entry.get_name())) and status.size]
         for index in range(0, len(segments), _MAX_SEGMENT_COUNT):
             stream_ids = {entry.get_name(): entry.stream_id for entry in segments[index : index + _MAX_SEGMENT_COUNT]}
             headers = {name: parse_header(statuses[name].header, name) for name in stream_ids}
-            offsets_by_name = {}
+            ranges_by_name = {}
             for name, header in headers.items():
-                if stream_ids[name] in sequences:
-                    indices, record_size = sequences[stream_ids[name]] - header.first_sequence, get_record_size(header)
-                    if len(indices := indices[(indices >= 0) & (indices < statuses[name].size // record_size)]):
-                        offsets_by_name[name] = (indices * record_size).tolist()
-            located_starts = self._store.run(audit.locate_offsets, offsets_by_name) if offsets_by_name else {}
+                end_sequence = header.first_sequence + statuses[name].size // (record_size := get_record_size(header))
+                if len(runs := decisions.list_runs(stream_ids[name], header.first_sequence, end_sequence)):
+                    ranges_by_name[name] = (runs - header.first_sequence) * record_size
+            located_starts = self._store.run(audit.locate_offsets, ranges_by_name) if ranges_by_name else {}
             locations = [
                 (name, start)
                 for name in stream_ids

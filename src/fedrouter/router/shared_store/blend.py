@@ -32,7 +32,7 @@ def publish_blend(store: FirmStore, blend: Blend) -> None:
 def _try_replace(
     store: FirmStore, blend: Blend | None, previous: BlendVersion, revision: int | None = None
 ) -> BlendVersion | None:
-    entries = store.run(load_erasures)
+    entries = store.run(load_erasures, needs_texts=False)
     blend = _remove_erased_rows(blend, entries)
     digest, content = (blend.digest, blend.to_bytes()) if blend else ("", b"")
     return store.run(blend_topic.replace_blend, digest, content, previous, len(entries), revision)

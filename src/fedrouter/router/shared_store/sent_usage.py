@@ -123,7 +123,7 @@ def send_missing_usage(store: FirmStore, data_directory: Path, node: str) -> Non
 def redact_sent_usage(data_directory: Path, entry: ErasureEntry) -> int:
     """Remove the labels of `entry` in place, and return the number of records that had one."""
     erased_set, record_count = ErasedSet([entry]), 0
-    for sent_file in list_sent_files(data_directory / USAGE_DIRECTORY_NAME) if erased_set.all_digests else ():
+    for sent_file in list_sent_files(data_directory / USAGE_DIRECTORY_NAME) if erased_set.has_records else ():
         with contextlib.suppress(FileNotFoundError), open_log_file(sent_file.path, is_writable=True) as file:
             offset = 0
             while True:
