@@ -12,4 +12,4 @@
 
 **Test.** `test_costs_are_true_with_and_without_tags`, `test_model_that_gets_only_the_cheapest_task_has_no_change_of_cost`.
 
-**Open.** That error varies between runs on real processes with the same logs. In 12 runs it was 11% to 22%, with a mean of 17%. Before [the faster builder](build-speed.md), it was 12% to 21%, with a mean of 18%. It has no deterministic test yet.
+That error had [another cause](bug-mix-of-tags-moves-costs.md), and is fixed.

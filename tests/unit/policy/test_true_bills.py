@@ -2,6 +2,7 @@
 
 import copy
 from dataclasses import replace
+from functools import partial
 
 import msgspec
 import numpy as np
@@ -118,6 +119,48 @@ def test_model_that_gets_only_the_cheapest_task_has_no_change_of_cost():
         ]
     assert not [change for change in table.header.model_changes if change.metric == "cost"]
     assert test_tasks.estimate_tasks(table, "cost") / factors[:, None] == pytest.approx(0.00055, rel=TOLERANCE)
+
+
+@pytest.mark.parametrize("tasks_by_period", [[test_tasks.TASKS], [["draft"], ["review"]]], ids=["together", "in turn"])
+def test_model_that_is_routed_long_and_short_tasks_keeps_its_cost(tasks_by_period):
+    factors, ledgers, table = np.array([4, 1, 0.2]), [Ledger() for _ in range(4)], None
+    create_tagged_log = partial(test_tasks.create_log, logits=np.tile([1.0, -1, -1], (3, 1)), cost_factors=factors)
+    logs = [create_tagged_log(firm, row_count=2000) for firm in range(4)]
+    for period, tasks in enumerate([None, *tasks_by_period]):
+        if table:
+            routed_logs = [create_tagged_log(10 * period + firm, table=table, row_count=3000) for firm in range(4)]
+            logs = [log + rows[np.isin(rows.task, tasks)] for log, rows in zip(logs, routed_logs, strict=True)]
+        summaries = [test_tasks.summarize_rows(firm, logs[firm], ledgers[firm], table) for firm in range(4)]
+        table = build_table(summaries, test_tasks.MODELS, table, tasks=test_tasks.TASKS)
+        assert test_tasks.estimate_tasks(table, "cost") / factors[:, None] == pytest.approx(0.00055, rel=TOLERANCE)
+
+
+@pytest.fixture(scope="module")
+def specialist_cost_ratios():
+    """Return [round, task, model] and [round, model] without a tag. First logs have model c on short answers only."""
+    factors, ledgers, tables = np.array([4, 1, 0.2]), [Ledger() for _ in range(6)], [None]
+    logs = [test_tasks.create_log(100 + firm, cost_factors=factors, row_count=3000) for firm in range(6)]
+    logs = [log[(log.model != "c") | (log.task == "review")] for log in logs]
+    for _ in range(2):
+        summaries = [test_tasks.summarize_rows(firm, logs[firm], ledgers[firm], tables[-1]) for firm in range(6)]
+        tables.append(build_table(summaries, test_tasks.MODELS, tables[-1], tasks=test_tasks.TASKS))
+        for firm in range(6):
+            rows = test_tasks.create_log(110 + firm, cost_factors=factors, table=tables[-1], row_count=3000)
+            logs[firm] += rows[rows.task != "draft"]
+    tagged_costs = np.array([test_tasks.estimate_tasks(table, "cost") / factors[:, None] for table in tables[1:]])
+    costs = np.array([[entry.cost for entry in table.estimate_models(None).values()] for table in tables[1:]])
+    return tagged_costs / 0.00055, costs / (0.00055 * factors @ [0.5, 0.3, 0.2])
+
+
+def test_model_that_was_tried_on_one_task_has_its_cost_there_and_moves_no_other_cost(specialist_cost_ratios):
+    ratios = specialist_cost_ratios[0]
+    assert ratios[0] == pytest.approx(1, abs=TOLERANCE)
+    assert ratios[1, :, :2] == pytest.approx(1, abs=TOLERANCE) and ratios[1, 2, 2] == pytest.approx(1, abs=TOLERANCE)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the terms without tags hold the length of that task")
+def test_model_that_was_tried_on_one_task_has_the_cost_of_other_requests(specialist_cost_ratios):
+    assert all(ratios == pytest.approx(1, abs=TOLERANCE) for ratios in specialist_cost_ratios)
 
 
 @pytest.mark.parametrize("length_factor", [1 / 30, 30])

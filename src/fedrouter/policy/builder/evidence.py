@@ -11,14 +11,14 @@ from numpy.typing import NDArray
 
 from fedrouter.errors import InvalidInputError
 from fedrouter.formats.federation import EmbeddingSpace, ModelSpec
-from fedrouter.formats.period_sums import INITIAL_PERIOD, PERIOD_SUM_DTYPE, SUM_FIELDS, SumFlag, has_flag, merge_entries
+from fedrouter.formats.period_sums import INITIAL_PERIOD, PERIOD_SUM_DTYPE, SUM_FIELDS, SumFlag, has_flag
 from fedrouter.formats.pricing import TOKENS_PER_PRICE_UNIT, Prices, get_list_prices
 from fedrouter.formats.summary import Summary
 from fedrouter.numerics.clustering import compute_cluster_means, run_on_chunks
 from fedrouter.numerics.grouping import combine_keys, find_first_rows, rank_keys
 from fedrouter.policy.builder.bills import Bills
 from fedrouter.policy.builder.dollar_sums import CostCells, add_dollar_bills, remove_paid_factors
-from fedrouter.policy.builder.task_offsets import restore_cost_offsets
+from fedrouter.policy.builder.task_offsets import merge_tags, restore_cost_offsets
 from fedrouter.policy.decision import MAX_INPUT_TOKENS
 
 # A firm counts with at most this multiple of the evaluations that the median firm sends per unit of sample weight.
@@ -29,7 +29,6 @@ MIN_EVIDENCE_STRENGTH = 60
 _BATCH_FIRM_COUNT = 32
 _MEAN_FIELDS = (
     "cell_quality", "cell_costs", "cell_dollars", "cell_input_tokens", "cell_cached_tokens", "cell_quality_offsets",
-    "cell_cost_offsets",
 )  # fmt: skip
 # Token sums set a model's level and show its prices if they come from most of its sources, or from this many, and hold
 # most of its samples, or this many.
@@ -129,8 +128,7 @@ def stack_cells(
         restore_cost_offsets(entries, firms)
         tagged_cells = entries[entries["task"] > 0]
         if any(summary.tasks for summary in batch):
-            entries["task"] = 0
-            entries = merge_entries(entries)
+            entries = merge_tags(entries)
         return _convert_entries(entries, credits, token_costs, prices) | {"tagged_cells": tagged_cells}
 
     # A single summary's arrays are so small that several threads would mostly wait for the GIL.
@@ -278,10 +276,10 @@ def _merge_cells(evidence: Evidence, cell_epochs: NDArray[np.intp]) -> Evidence:
     # A cost of 0 is unknown, so it must not lower a mean.
     keys += [np.isnan(evidence.cell_input_tokens), evidence.cell_costs == 0, evidence.cell_dollars == 0]
     keys = keys[:2] + [key for key in keys[2:] if key.min() < key.max()]
-    first_cells, counts, means = average_by_keys(
-        keys, evidence.cell_counts, [getattr(evidence, name) for name in _MEAN_FIELDS]
-    )
-    arrays: dict[str, Any] = dict(zip(_MEAN_FIELDS, means, strict=True))
+    # A merged cost is an arithmetic mean, so its offset is that of the mean factor.
+    columns = [*(getattr(evidence, name) for name in _MEAN_FIELDS), np.exp(evidence.cell_cost_offsets)]
+    first_cells, counts, (*means, cost_factors) = average_by_keys(keys, evidence.cell_counts, columns)
+    arrays: dict[str, Any] = dict(zip(_MEAN_FIELDS, means, strict=True), cell_cost_offsets=np.log(cost_factors))
     for name in ("cell_centroids", "cell_models", "cell_is_routed", "cell_periods"):
         arrays[name] = getattr(evidence, name)[first_cells]
     return replace(evidence, cell_counts=counts, **arrays)

@@ -11,7 +11,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedrouter.formats.period_sums import TASK_OFFSET_FIELDS, SumFlag, has_flag
+from fedrouter.formats.period_sums import SumFlag, has_flag
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableData
 from fedrouter.numerics.clustering import center_clusters
 from fedrouter.numerics.grouping import combine_keys, compute_group_means, compute_group_medians
@@ -23,6 +23,7 @@ from fedrouter.policy.builder.model.shrinkage import Floats
 from fedrouter.policy.builder.model.similarity import Similarity
 from fedrouter.policy.builder.settings import PolicySettings, compute_critical_score
 from fedrouter.policy.builder.slope_arrays import MIN_FEATURE_EFFECT, quantize_features
+from fedrouter.policy.builder.task_offsets import TaskMixes, estimate_task_mixes
 
 _MAX_FEATURE_COUNT = 16
 # The ridge penalty of the tags' prediction, in evaluations. It shrinks about as much as the prior of the linear term.
@@ -37,7 +38,8 @@ _MAX_COST_RATIO = 5.0
 class _CostResiduals(NamedTuple):
     """Per cell."""
 
-    ratios: Floats  # Of the cost to that of the usual mix of tags.
+    ratios: Floats  # Of the cost to that of the usual mix of tags, up to a factor that gives each source a mean of 1.
+    sources: NDArray[np.intp]
     answer_shares: Floats  # The share of the latter on which a tag acts.
     counts: Floats  # 0 without a cost.
 
@@ -50,21 +52,20 @@ def add_task_arrays(
     cells = cells[~np.isin(evidence.firm_ids, list(flagged_firms))[evidence.firms[cells["centroid"]]]]
     if not len(cells):
         return table
+    tagged_shares = _compute_tagged_shares(evidence, cells)
     model_counts, draws = np.bincount(cells["model"]), np.random.default_rng(settings.seed).random(len(cells))
     cells = cells[draws * model_counts[cells["model"]] < _MAX_CELL_COUNT / np.count_nonzero(model_counts)]
     rows, centroids = np.unique(cells["centroid"], return_inverse=True)
     points, firms, tasks = evidence.centroids[rows], evidence.firms[rows], cells["task"].astype(np.intp) - 1
     center, mean_shares, loadings = _fit_task_shares(points, firms, centroids, tasks, cells["count"], task_count)
     shares = (mean_shares + (points - center) @ loadings).astype(np.float32)[centroids]
-    # The members without the cell's tag have the other tags in their usual proportions.
-    own_shares = np.clip(shares[np.arange(len(cells)), tasks], 0, 0.9)
-    purities = (cells["task_count"] / cells["count"] - own_shares) / (1 - own_shares)
-    surprises = (np.eye(task_count, dtype=np.float32)[tasks] - shares) * purities[:, None].astype(np.float32)
+    mixes = estimate_task_mixes(cells, shares, mean_shares)
+    surprises = mixes.shares - shares
 
     effects, similarity = np.zeros((task_count, 2, len(table.header.models))), Similarity(table.header.models)
     limit = compute_pair_limit(len(evidence.firm_ids), settings)
     keys = CellKeys(firms[centroids], cells["centroid"], cells["model"], tasks, has_flag(cells, SumFlag.ROUTED))
-    quality, costs = _compute_residuals(table, evidence, cells, points, centroids, purities, executor)
+    quality, costs = _compute_residuals(table, evidence, cells, points, centroids, mixes, executor)
 
     def fit_effects(covariates: Floats, residuals: Floats, precisions: Floats) -> Floats:
         regression = ResidualRegression(
@@ -76,7 +77,7 @@ def add_task_arrays(
 
     effects[:, 0] = fit_effects(surprises, *quality)
     for _ in range(_COST_STEP_COUNT):
-        effects[:, 1] = fit_effects(*_linearize_costs(costs, shares, surprises, effects[:, 1].T[cells["model"]]))
+        effects[:, 1] = fit_effects(*_linearize_costs(costs, shares, mixes.shares, effects[:, 1].T[cells["model"]]))
         if not effects[:, 1].any():
             break
     if not effects.any():
@@ -87,11 +88,11 @@ def add_task_arrays(
     kept = slice(min(int(np.count_nonzero(norms > min_norm)), _MAX_FEATURE_COUNT))
     vectors, scales = quantize_features(directions.T[kept])
     # A request without a tag costs the mean of the tags' costs, which is above their geometric mean.
-    scores, shares = (
-        effects - np.tensordot(mean_shares, effects, 1),
-        _normalize_shares(shares[:: len(shares) // _CHUNK_ROW_COUNT + 1]),
-    )
-    scores[:, 1] -= (np.log(shares @ np.exp(scores[:, 1])) - shares @ scores[:, 1]).mean(axis=0)
+    scores = effects - np.tensordot(mean_shares, effects, 1)
+    sample = _normalize_shares(shares[:: len(shares) // _CHUNK_ROW_COUNT + 1])
+    scores[:, 1] -= (np.log(sample @ np.exp(scores[:, 1])) - sample @ scores[:, 1]).mean(axis=0)
+    quality_levels, cost_factors = _compute_mix_levels(cells["model"], mixes, shares, effects, quality[1], costs.counts)
+    scores -= [tagged_shares * quality_levels, np.log1p(tagged_shares * (cost_factors - 1))]
     arrays = {
         "task_vectors": vectors,
         "task_scores": scores,
@@ -121,22 +122,51 @@ def _normalize_shares(shares: Floats) -> Floats:
     return np.asarray(shares / shares.sum(axis=1, keepdims=True))
 
 
+def _compute_tagged_shares(evidence: Evidence, tagged_cells: NDArray[Any]) -> Floats:
+    """Return the share [M] of each model's evaluations that `tagged_cells` hold."""
+    counts = tagged_cells["count"] * evidence.credits[evidence.firms[tagged_cells["centroid"]]]
+    totals = np.bincount(evidence.cell_models, evidence.cell_counts, evidence.model_count)
+    return np.bincount(tagged_cells["model"], counts, evidence.model_count) / np.maximum(totals, 1e-30)
+
+
+def _compute_mix_levels(
+    models: NDArray[Any], mixes: TaskMixes, shares: Floats, effects: Floats, quality_precisions: Floats,
+    cost_counts: Floats,
+) -> tuple[Floats, Floats]:  # fmt: skip
+    """Return the logits [M] and cost factors [M] that the table's other terms hold for each model's own mix of tags.
+
+    They are the `effects` of the tags in its cells, less those that the cells' offsets have already removed.
+    """
+    logits = ((mixes.shares - shares) * effects[:, 0].T[models]).sum(axis=1) - mixes.offset_logits
+    factors = np.exp(effects[:, 1].T, dtype=np.float32)[models]
+    ratios = (mixes.shares * factors).sum(axis=1) / (_normalize_shares(shares) * factors).sum(axis=1)
+    logit_sums, precisions, ratio_sums, offset_sums = (
+        np.bincount(models, values, effects.shape[2])
+        for values in (
+            quality_precisions * logits, quality_precisions, cost_counts * ratios, cost_counts * mixes.offset_factors
+        )
+    )  # fmt: skip
+    return logit_sums / (precisions + 1e-30), (ratio_sums + 1e-30) / (offset_sums + 1e-30)
+
+
 def _linearize_costs(
-    costs: _CostResiduals, shares: Floats, surprises: Floats, effects: Floats
+    costs: _CostResiduals, shares: Floats, own_shares: Floats, effects: Floats
 ) -> tuple[Floats, Floats, Floats]:
     """Return the covariates, responses and precisions of the cells' log costs around `effects` [C, T]."""
     factors = np.exp(effects, dtype=np.float32)
-    usual_parts, own_parts = (_normalize_shares(values) * factors for values in (shares, shares + surprises))
+    usual_parts, own_parts = (_normalize_shares(values) * factors for values in (shares, own_shares))
     answers = costs.answer_shares * own_parts.sum(axis=1) / usual_parts.sum(axis=1)
     totals = 1 - costs.answer_shares + answers
     covariates = (_normalize_shares(own_parts) - _normalize_shares(usual_parts)) * (answers / totals)[:, None]
+    # A source whose tags are all cheap or all expensive has the mean ratio 1 too.
+    totals /= np.maximum(compute_group_means(totals, costs.sources, costs.counts + 1e-30), 1e-30)[costs.sources]
     # A mean of logarithms is too low, and more so where a cell's tags differ more.
     return covariates, costs.ratios / totals - 1 + (covariates * effects).sum(axis=1), costs.counts
 
 
 def _compute_residuals(
     table: TableData, evidence: Evidence, cells: NDArray[Any], points: Floats, centroids: NDArray[np.intp],
-    purities: Floats, executor: Executor,
+    mixes: TaskMixes, executor: Executor,
 ) -> tuple[tuple[Floats, Floats], _CostResiduals]:  # fmt: skip
     """Return the residuals in logits of quality with their precisions up to a factor, and those of the costs."""
     models, counts = cells["model"].astype(np.intp), cells["count"]
@@ -146,9 +176,6 @@ def _compute_residuals(
     odds = quality / np.maximum(1 - quality, 1e-3) * np.exp(np.nan_to_num(cells["quality_offset"] / cells["count"]))
     quality = odds / (1 + odds)
     residuals, precisions = linearize_quality(cells["quality"] / cells["count"] - quality, quality, counts)
-    # A cell's offsets include what an earlier table has attributed to its tag.
-    quality_scores, cost_scores = (cells[name] / cells["count"] for name in TASK_OFFSET_FIELDS)
-    task_factors = np.maximum(1 + purities * np.expm1(cost_scores), np.exp(np.minimum(cost_scores, -1)))
     # The unit cancels within a source, so output tokens stand for the answer's cost.
     has_tokens, has_net_cost = ~np.isnan(cells["output_tokens"]), ~np.isnan(cells["net_cost"])
     costs = np.select([has_tokens, has_net_cost], [cells["output_tokens"], cells["net_cost"]], cells["cost"])
@@ -158,7 +185,7 @@ def _compute_residuals(
     answer_costs = (
         (output_costs + prompt_costs * is_scaled)
         * np.exp(np.nan_to_num(cells["cost_offset"] / cells["count"]))
-        / task_factors
+        / mixes.offset_factors
     )
     totals = answer_costs + prompt_costs * ~is_scaled
     counts, totals = counts * (costs > 0) * (totals > 0), np.maximum(totals, 1e-30)
@@ -167,6 +194,6 @@ def _compute_residuals(
     sources = np.unique(keys, return_inverse=True)[1]
     ratios = np.minimum(ratios, _MAX_COST_RATIO * compute_group_medians(ratios, sources, counts)[sources])
     ratios /= np.maximum(compute_group_means(ratios, sources, counts)[sources], 1e-30)
-    return (residuals + purities * quality_scores, precisions), _CostResiduals(
-        ratios, answer_costs / totals, 1.0 * counts
+    return (residuals + mixes.offset_logits, precisions), _CostResiduals(
+        ratios, sources, answer_costs / totals, 1.0 * counts
     )
