@@ -48,7 +48,7 @@ most of the bill, and they are the requests whose model changes.
   orders both kinds.
 - **Exploration applies the limit after the bonus.** A strict limit would never try a new or improved model whose estimate
   is still low.
-- **A budget lifts the default,** since it states a weight and must be able to reach the cheapest model. A stated limit stays.
+- **A stated weight or a budget lifted the default** up to release 0.4.0. [Now the limit grows with the weight](bug-stated-weight-lifts-length-limit.md).
 - **A prompt cache holds no conversation on an excluded model.** That loss is also caused by the prompt's length.
 - **The audit record holds both limits,** so a later change of the default alters no replay.
 - **The gateway's fallbacks count from the best eligible model too.** A fallback narrows `allowed_models`, so the kernel

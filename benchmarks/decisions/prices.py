@@ -103,7 +103,9 @@ def score_firm(run: Run, round_number: int, is_graded: bool, firm_index: int) ->
     for name, table in tables.items():
         costs = (list_billing if name == "shared" else billing).compute_expected_costs(requests)
         utility = requests.quality - billing.cost_weight * costs
-        decisions = table.route_batch(requests.embeddings, billing.cost_weight, input_tokens=requests.input_tokens)
+        decisions = table.route_batch(
+            requests.embeddings, billing.cost_weight, input_tokens=requests.input_tokens, max_quality_loss=1
+        )
         cells = np.arange(len(costs)), get_model_indices(decisions.models)
         expected_costs = compute_estimates(table.data, requests.embeddings, requests.input_tokens).cost
         result[name] = 1000 * (utility.max(axis=1) - utility[cells]).mean()
@@ -115,7 +117,7 @@ def score_firm(run: Run, round_number: int, is_graded: bool, firm_index: int) ->
         requests = run.source.sample_requests(firm_index, count := max(round(_ROUND_SHARE * count), 1), round_number)
         options = {"input_tokens": requests.input_tokens, "explore": rng.random(count) < _EXPLORATION_RATE}
         models = get_model_indices(
-            tables["hidden"].route_batch(requests.embeddings, billing.cost_weight, **options).models
+            tables["hidden"].route_batch(requests.embeddings, billing.cost_weight, max_quality_loss=1, **options).models
         )
         columns = grade_answers(requests, models, rng) | {"table_version": np.full(count, shared_table.version)}
         run.append_rows(firm_index, round_number, columns)

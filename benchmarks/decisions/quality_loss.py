@@ -1,4 +1,4 @@
-"""What each `max_quality_loss` gives and costs at the default `cost_weight`, on a first table.
+"""What each `max_quality_loss` gives and costs at one `cost_weight`, on a first table.
 
 python -m benchmarks.decisions.quality_loss --seeds 301 302 303
 
@@ -25,7 +25,7 @@ LIMITS = 1.0, None, 0.15, 0.1, 0.05
 QUESTION_TOKENS, DOCUMENT_TOKENS = 100, 100_000
 
 
-def score_firm(run: loop.Run, firm_index: int) -> np.ndarray:
+def score_firm(run: loop.Run, cost_weight: float, firm_index: int) -> np.ndarray:
     """Return [limit, prompt kind, (quality, cost)] for the own length, the bare question and the document."""
     table = fedrouter.load_table(run.get_table_path(1))
     requests = run.year.sample_test_requests(firm_index, 1, loop.TEST_REQUEST_COUNT)
@@ -33,7 +33,9 @@ def score_firm(run: loop.Run, firm_index: int) -> np.ndarray:
     rows, results = np.arange(len(requests.embeddings)), np.empty((len(LIMITS), 3, 2))
     for limit_index, limit in enumerate(LIMITS):
         for kind_index, lengths in enumerate((requests.input_tokens, QUESTION_TOKENS, DOCUMENT_TOKENS)):
-            names = table.route_batch(requests.embeddings, input_tokens=lengths, max_quality_loss=limit).models
+            names = table.route_batch(
+                requests.embeddings, cost_weight, input_tokens=lengths, max_quality_loss=limit
+            ).models
             models = np.array([table.models.index(name) for name in names])
             costs = requests.cost[rows, models] + (lengths - requests.input_tokens) * input_prices[models]
             results[limit_index, kind_index] = requests.quality[rows, models].mean(), costs.mean()
@@ -44,9 +46,10 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seeds", nargs="+", type=int, default=[1])
     parser.add_argument("--families", nargs="+", default=["default"])
+    parser.add_argument("--cost-weights", nargs="+", type=float, default=[10.0])
     parser.add_argument("--workers", type=int)
     options = parser.parse_args()
-    print("| Family | Seed | Limit | Quality | Spend | Bare question | Behind a document | Its spend |")
+    print("| Family | Seed | Weight | Limit | Quality | Spend | Bare question | Behind a document | Its spend |")
     with create_worker_pool(options.workers) as executor:
         for family, seed in ((family, seed) for family in options.families for seed in options.seeds):
             with tempfile.TemporaryDirectory() as directory:
@@ -54,10 +57,11 @@ def main() -> None:
                 run.map_firms(loop.write_first_log, executor)
                 summaries = run.map_firms(loop.summarize_firm, executor, 1)
                 fedrouter.build_table(summaries, models=run.year.get_pool(1)).save(run.get_table_path(1))
-                quality, costs = np.mean(run.map_firms(score_firm, executor), axis=0).transpose(2, 0, 1)
-            for limit, (own, bare, document), spend in zip(LIMITS, quality, costs / costs[0], strict=True):
-                cells = f"{own:.3f} | {spend[0]:.2f} | {bare:.3f} | {document:.3f} | {spend[2]:.1f}"
-                print(f"| {family} | {seed} | {limit or 'default'} | {cells} |", flush=True)
+                for weight in options.cost_weights:
+                    quality, costs = np.mean(run.map_firms(score_firm, executor, weight), axis=0).transpose(2, 0, 1)
+                    for limit, (own, bare, document), spend in zip(LIMITS, quality, costs / costs[0], strict=True):
+                        cells = f"{own:.3f} | {spend[0]:.2f} | {bare:.3f} | {document:.3f} | {spend[2]:.1f}"
+                        print(f"| {family} | {seed} | {weight:g} | {limit or 'default'} | {cells} |", flush=True)
 
 
 if __name__ == "__main__":

@@ -77,7 +77,8 @@ def score_table(table: RoutingTable, queries_by_firm: list) -> dict:
     is_thin = table.data.arrays.firm_counts[-1] <= _MAX_THIN_FIRM_COUNT
     for queries, lengths in queries_by_firm:
         batches = (
-            table.route_batch(queries.embeddings, w, input_tokens=lengths) for w in scoring.FRONTIER_COST_WEIGHTS
+            table.route_batch(queries.embeddings, w, input_tokens=lengths, max_quality_loss=1)
+            for w in scoring.FRONTIER_COST_WEIGHTS
         )
         choices = np.stack([scoring.get_model_indices(batch.models, table.models) for batch in batches])
         scores.append(scoring.score_choices(choices, queries, len(table.models)))

@@ -8,6 +8,7 @@ import numpy as np
 
 from fedrouter.embedders import estimate_token_count
 from fedrouter.formats.identifiers import get_short_decision_id
+from fedrouter.policy.decision import apply_defaults
 from fedrouter.policy.table import reference
 from fedrouter.policy.table.routing_table import RoutingTable
 
@@ -119,7 +120,10 @@ class Traffic:
         for start in range(0, len(self.embeddings), 4096):
             rows = slice(start, start + 4096)
             estimates = reference.compute_estimates(table, self.embeddings[rows], self.token_counts[rows])
-            indices = reference.choose_models(table, estimates, weights[rows], input_tokens=self.token_counts[rows])
+            lengths, limits = self.token_counts[rows], [apply_defaults(weight, None)[2] for weight in weights[rows]]
+            indices = reference.choose_models(
+                table, estimates, weights[rows], input_tokens=lengths, max_length_loss=np.where(lengths, limits, 1)
+            )
             models += names[indices].tolist()
             regions += estimates.regions.tolist()
         if self.batch_size == 1:

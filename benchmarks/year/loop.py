@@ -89,7 +89,7 @@ def summarize_firm(run: Run, round_number: int, firm_index: int) -> fedrouter.Su
 
 def route_requests(run: Run, table, firm_index: int, requests: Requests, explore) -> np.ndarray:
     """Return the decision records, which unlike the result of `route_batch` hold each row's estimates."""
-    fields = table.parse_parameters(run.year.get_cost_weight(firm_index), None, None, None, False)
+    fields = table.parse_parameters(run.year.get_cost_weight(firm_index), None, None, None, False, max_quality_loss=1)
     input_tokens = requests.input_tokens if run.year.event.has_token_counts else None
     parameters = set_row_parameters(create_parameters(*fields), len(requests.topics), input_tokens, explore)
     return table.decide(requests.embeddings, parameters)[1]

@@ -188,7 +188,9 @@ class Caller:
         turns = [{"role": "user", "content": prompt}, {"role": "assistant", "content": "Understood."}]
         first = self._send_request(node, path, options | {"allowed_models": [CACHED_MODEL]}, turns)
         if first.is_complete:
-            self._send_request(node, path, options | {"cost_weight": follow_up_cost_weight}, turns, first)
+            # The default limit on a long prompt's loss of quality could exclude CACHED_MODEL.
+            options = options | {"cost_weight": follow_up_cost_weight, "max_quality_loss": 1.0}
+            self._send_request(node, path, options, turns, first)
 
     def _send_request(self, node, path, options, turns, previous=None, is_interrupted=False):
         """Append the question and its answer to `turns`, and return the recorded ModelCall."""

@@ -63,7 +63,7 @@ def is_aborted(query_index):
 
 def is_refused(model, query_index):
     """Return whether `model` replies 503. Only a request without restrictions is sure to have a fallback."""
-    has_restrictions = len(ROUTE_OPTIONS[query_index % len(ROUTE_OPTIONS)]) > 1
+    has_restrictions = ROUTE_OPTIONS[query_index % len(ROUTE_OPTIONS)].keys() & {"allowed_models", "max_cost"}
     return model == FAILING_MODEL and query_index % 3 == 1 and not has_restrictions
 
 

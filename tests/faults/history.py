@@ -34,12 +34,13 @@ NO_MODEL_INDEX = 255
 # The `query_index` of an audit record whose query is the zero vector, and of one with a query that nobody sent.
 ERASED_QUERY_INDEX, UNKNOWN_QUERY_INDEX = 0xFFFE, 0xFFFF
 # The parameters of a request. Every table of the workloads has an eligible model for each entry.
+# None has the limit for long prompts, which a weight of 200 lifts too.
 ROUTE_OPTIONS = (
-    {"cost_weight": 0.0},
-    {"cost_weight": 10.0},
+    {"cost_weight": 0.0, "max_quality_loss": 1.0},
+    {"cost_weight": 10.0, "max_quality_loss": 1.0},
     {"cost_weight": 200.0},
-    {"cost_weight": 10.0, "allowed_models": ["b", "c", "d"]},
-    {"cost_weight": 0.0, "max_cost": 0.02},
+    {"cost_weight": 10.0, "max_quality_loss": 1.0, "allowed_models": ["b", "c", "d"]},
+    {"cost_weight": 0.0, "max_quality_loss": 1.0, "max_cost": 0.02},
 )
 _DECISION_FIELDS = [
     ("stream", "u8"),

@@ -168,7 +168,8 @@ def _list_retired_masks(history, tables, node_name, decisions):
 
 
 def draw_explored_models(table, queries, options, input_tokens):
-    fields = RoutingTable(table).parse_parameters(**{"min_quality": None, "max_cost": None} | options, explore=True)
+    defaults = {"min_quality": None, "max_cost": None, "max_quality_loss": 1.0}
+    fields = RoutingTable(table).parse_parameters(**defaults | options, explore=True)
     parameters = set_row_parameters(create_parameters(*fields), len(queries), input_tokens or None, explore=True)
     return decide_rows(table, queries, parameters)[1]["ranking"].astype(np.int8)
 
@@ -184,7 +185,9 @@ def compute_expected_decisions(history, table, excluded_mask, input_tokens):
     model_indices = np.array([*map(history.setup.models.index, names), NO_MODEL_INDEX])
     models = {name for name in names if not excluded_mask >> history.setup.models.index(name) & 1}
     option_list = [
-        entry | {"allowed_models": models & set(entry.get("allowed_models", names))} for entry in ROUTE_OPTIONS
+        {name: value for name, value in entry.items() if name != "max_quality_loss"}
+        | {"allowed_models": models & set(entry.get("allowed_models", names))}
+        for entry in ROUTE_OPTIONS
     ]
     choices = np.stack([reference.choose_models(table, estimates, **options) for options in option_list])
     explorations = np.stack([draw_explored_models(table, embeddings, options, input_tokens) for options in option_list])

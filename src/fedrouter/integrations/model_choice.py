@@ -105,7 +105,6 @@ class ModelChoice:
         max_loss = owner.settings.max_quality_loss if options.max_quality_loss is None else options.max_quality_loss
         self._cost_weight, self._reasons = _parse_cost_weight(cost_weight, max_loss), _NO_REASON
         if (budget_weight := owner.usage.budget_cost_weight) > self._cost_weight:
-            # The budget states a weight, which lifts the default limit on quality loss. A stated limit stays.
             self._cost_weight = cost_weight = budget_weight
             self._reasons = DecisionReason.BUDGET
         self.profile, self.refusal_scope = profile, get_refusal_scope(profile, header_lines)

@@ -91,12 +91,15 @@ def parse_token_count(name: str, count: int) -> int:
 
 
 def apply_defaults(cost_weight: float | None, max_quality_loss: float | None) -> tuple[float, float, float]:
-    """Return `cost_weight`, `max_quality_loss` and `max_length_loss`. The last applies only if neither is stated."""
-    return (
-        float(DEFAULT_COST_WEIGHT if cost_weight is None else cost_weight),
-        float(NO_QUALITY_LOSS_LIMIT if max_quality_loss is None else max_quality_loss),
-        DEFAULT_MAX_LENGTH_LOSS if cost_weight is None and max_quality_loss is None else NO_QUALITY_LOSS_LIMIT,
-    )
+    """Return `cost_weight`, `max_quality_loss` and `max_length_loss`. A stated `max_quality_loss` replaces the last."""
+    weight = DEFAULT_COST_WEIGHT if cost_weight is None else float(cost_weight)
+    if max_quality_loss is not None:
+        return weight, float(max_quality_loss), NO_QUALITY_LOSS_LIMIT
+    if weight <= DEFAULT_COST_WEIGHT:
+        return weight, NO_QUALITY_LOSS_LIMIT, DEFAULT_MAX_LENGTH_LOSS
+    # The limit grows with the weight, so that a high weight still selects the cheapest model.
+    max_length_loss = min(DEFAULT_MAX_LENGTH_LOSS * weight / DEFAULT_COST_WEIGHT, NO_QUALITY_LOSS_LIMIT)
+    return weight, NO_QUALITY_LOSS_LIMIT, max_length_loss
 
 
 def check_parameters(

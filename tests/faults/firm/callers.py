@@ -154,8 +154,8 @@ class Callers:
             sent_messages, is_stream = [*messages[:-1], messages[-1] | {"content": content}], self._rng.random() < 0.8
             body = {"model": "auto", "messages": sent_messages, "max_tokens": OUTPUT_TOKENS, "stream": is_stream}
             body |= {"tools": _TOOLS} if calls_tool or kind == "tool_result" else {}
-            # A stated weight lifts the quality limit of long prompts, which would end a poor model's conversation.
-            body["fedrouter"] = {"cost_weight": 10}
+            # The quality limit of long prompts would end a poor model's conversation.
+            body["fedrouter"] = {"cost_weight": 10, "max_quality_loss": 1}
             body["fedrouter"] |= {"allowed_models": [model]} if (model := fields.get("required_model")) else {}
             headers = {"authorization": f"Bearer {key.key}"}
             if self._rng.random() < 0.5:

@@ -16,7 +16,7 @@ from fedrouter.formats.federation import PriceChange
 from fedrouter.formats.table import ModelChange, TableData
 from fedrouter.policy.table.reference import choose_models, compute_estimates
 from fedrouter.policy.table.routing_table import RoutingTable
-from tests.support.samples import change_table, create_table_data
+from tests.support.samples import add_input_costs, change_table, create_table_data
 
 VERSION = 1_800_000_000_000
 MODELS = ("a", "untried", "b", "c")
@@ -128,6 +128,20 @@ def test_budget_and_quality_floor_give_the_limiting_cost_weight(data):
     for budget, min_quality in [(1e-6, None), (None, 0.99), (0.009, outcome.expected_quality + 0.02)]:
         with pytest.raises(InvalidInputError, match="no cost_weight meets"):
             recommend_cost_weight(TABLE, data.rows, budget, min_quality)
+
+
+def test_recommended_weight_has_its_predicted_cost_on_a_node_behind_long_prompts(data):
+    table, rows = RoutingTable(add_input_costs(TABLE)), data.rows.select(slice(2000))
+    rows = replace(rows, input_tokens=np.resize([100, 30_000], 2000))
+    estimates, indices = rows.compute_estimates(table.data), np.arange(2000)
+    rows = replace(rows, cost=estimates.cost[indices, rows.model_indices].astype(float))
+
+    def compute_cost(cost_weight):
+        models = table.route_batch(rows.queries.astype(np.float32), cost_weight, input_tokens=rows.input_tokens).models
+        return estimates.cost[indices, list(map(MODELS.index, models))].mean()
+
+    outcome = recommend_cost_weight(table.data, rows, compute_cost(10), None)
+    assert outcome.expected_cost == pytest.approx(compute_cost(outcome.cost_weight), rel=0.001)
 
 
 def test_quality_floor_that_the_cheapest_models_meet_gives_a_moderate_cost_weight(data):

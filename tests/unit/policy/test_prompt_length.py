@@ -34,8 +34,8 @@ TABLE, QUERY = RoutingTable(DATA), np.ones(8)
 )
 def test_length_sets_the_cost_and_the_choice(input_tokens, model, cost):
     for decision in (
-        TABLE.route(QUERY, 10, input_tokens=input_tokens),
-        TABLE.route_without_embedding(10, input_tokens=input_tokens),
+        TABLE.route(QUERY, 10, input_tokens=input_tokens, max_quality_loss=1),
+        TABLE.route_without_embedding(10, input_tokens=input_tokens, max_quality_loss=1),
     ):
         assert (decision.model, decision.expected_cost) == (model, pytest.approx(cost))
     assert TABLE.estimate_models(QUERY, input_tokens)[model].cost == decision.expected_cost

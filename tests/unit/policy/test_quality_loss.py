@@ -5,7 +5,7 @@ import pytest
 
 from fedrouter.errors import InvalidInputError
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN
-from fedrouter.policy.decision import DEFAULT_MAX_LENGTH_LOSS, apply_defaults, find_models_beyond_limit
+from fedrouter.policy.decision import apply_defaults, find_models_beyond_limit
 from fedrouter.policy.table import kernels
 from fedrouter.policy.table.reference_decisions import decide_rows
 from fedrouter.policy.table.routing_table import RoutingTable, create_parameters
@@ -28,9 +28,9 @@ def compute_losses(table, embedding, models=None):
     return {name: max(qualities.values()) - quality for name, quality in qualities.items()}
 
 
-def compute_length_losses(table, *weight):
+def compute_length_losses(table, **options):
     """Return the quality that each query loses behind a document."""
-    bare, long = (table.route_batch(EMBEDDINGS, *weight, input_tokens=count).models for count in (1, 100_000))
+    bare, long = (table.route_batch(EMBEDDINGS, input_tokens=count, **options).models for count in (1, 100_000))
     losses = [compute_losses(table, embedding) for embedding in EMBEDDINGS]
     return [
         loss[long_model] - loss[bare_model] for loss, bare_model, long_model in zip(losses, bare, long, strict=True)
@@ -42,15 +42,29 @@ def test_python_definition_of_the_limit_predicts_the_choice(table, limit):
     for embedding in EMBEDDINGS:
         estimates = table.estimate_models(embedding, 30_000)
         names = estimates.keys() - find_models_beyond_limit(estimates, *apply_defaults(None, limit))
-        expected = table.route(embedding, 10.0, allowed_models=names, input_tokens=30_000).model
+        expected = table.route(embedding, allowed_models=names, input_tokens=30_000, max_quality_loss=1).model
         assert table.route(embedding, input_tokens=30_000, max_quality_loss=limit).model == expected
 
 
-def test_default_applies_only_without_a_cost_weight(table):
-    assert 0 < max(compute_length_losses(table)) <= DEFAULT_MAX_LENGTH_LOSS < np.mean(compute_length_losses(table, 10))
-    assert list(table.route_batch(EMBEDDINGS).models) == list(table.route_batch(EMBEDDINGS, 10.0).models)
-    unlimited = table.route_batch(EMBEDDINGS, input_tokens=100_000, max_quality_loss=1)
-    assert list(unlimited.models) == list(table.route_batch(EMBEDDINGS, 10.0, input_tokens=100_000).models)
+@pytest.mark.parametrize(("cost_weight", "max_loss"), [(None, 0.05), (5, 0.05), (10, 0.05), (11, 0.055), (20, 0.1)])
+def test_length_costs_a_limited_quality_at_each_moderate_weight(table, cost_weight, max_loss):
+    unlimited_losses = compute_length_losses(table, cost_weight=cost_weight, max_quality_loss=1)
+    assert 0 < max(compute_length_losses(table, cost_weight=cost_weight)) <= max_loss < np.mean(unlimited_losses)
+
+
+@pytest.mark.parametrize("input_tokens", [None, 100_000])
+def test_stating_the_default_weight_changes_no_choice(table, input_tokens):
+    default, stated = (table.route_batch(EMBEDDINGS, weight, input_tokens=input_tokens) for weight in (None, 10.0))
+    assert list(default.models) == list(stated.models)
+
+
+@pytest.mark.parametrize(("cost_weight", "input_tokens"), [(None, None), (200, 100_000), (1e12, 100_000)])
+def test_no_limit_applies_without_a_length_or_at_a_high_weight(table, cost_weight, input_tokens):
+    default, unlimited = (
+        table.route_batch(EMBEDDINGS, cost_weight, input_tokens=input_tokens, max_quality_loss=limit)
+        for limit in (None, 1)
+    )
+    assert list(default.models) == list(unlimited.models)
 
 
 def test_limit_of_0_gives_the_best_eligible_model_at_any_weight(table):

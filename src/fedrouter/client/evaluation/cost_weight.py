@@ -12,6 +12,7 @@ from fedrouter.errors import InvalidInputError, NoEligibleModelError
 from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableData
 from fedrouter.numerics.arrays import Array
+from fedrouter.policy.decision import NO_QUALITY_LOSS_LIMIT, apply_defaults
 from fedrouter.policy.table.reference import choose_models
 
 _MAX_ROW_COUNT = 20_000
@@ -55,9 +56,11 @@ def recommend_cost_weight(
     cost_factor = _estimate_cost_factor(table, rows.select(is_used), estimates.cost[logged][is_used])
 
     def predict_outcome(index: int) -> Recommendation:
-        choices = indices, choose_models(table, estimates, _COST_WEIGHTS[index], allowed_models)
+        weight, _, max_loss = apply_defaults(_COST_WEIGHTS[index], None)
+        max_losses = np.where(rows.input_tokens > 0, max_loss, NO_QUALITY_LOSS_LIMIT)
+        choices = indices, choose_models(table, estimates, weight, allowed_models, max_length_loss=max_losses)
         quality = min(float(estimates.quality[choices].mean()) + quality_offset, 1.0)
-        return Recommendation(_COST_WEIGHTS[index], quality, float(estimates.cost[choices].mean()) * cost_factor)
+        return Recommendation(weight, quality, float(estimates.cost[choices].mean()) * cost_factor)
 
     def find_first_index(predicate: Callable[[Recommendation], bool], end: int) -> int:
         """Return `end` if no earlier weight qualifies. Cost and quality both fall as the weight rises."""

@@ -108,7 +108,11 @@ def narrow_models(options: RouteOptions, models: Iterable[str]) -> RouteOptions:
 
 
 def has_restriction(options: RouteOptions) -> bool:
-    return any(getattr(options, name) is not None for name in _RESTRICTION_NAMES)
+    """`max_quality_loss=1` only lifts the default limit."""
+    for name in _RESTRICTION_NAMES:
+        if (value := getattr(options, name)) is not None and (name != "max_quality_loss" or value != 1):
+            return True
+    return False
 
 
 @functools.lru_cache(1024)

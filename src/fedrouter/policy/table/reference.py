@@ -21,7 +21,7 @@ from fedrouter.formats.table import (
 from fedrouter.formats.tasks import NO_TASK
 from fedrouter.numerics.arrays import Array, Floats, get_exact_product_dtype
 from fedrouter.numerics.linear_systems import center_covariance, sum_in_order
-from fedrouter.policy.decision import UNKNOWN_CACHED_TOKENS
+from fedrouter.policy.decision import NO_QUALITY_LOSS_LIMIT, UNKNOWN_CACHED_TOKENS
 from fedrouter.policy.table.pricing import get_cache_savings
 
 # Larger scores are clipped, which keeps both link functions finite.
@@ -293,12 +293,25 @@ def choose_models(
     min_quality: float = 0.0,
     max_cost: float = np.inf,
     input_tokens: ArrayLike = 0,
+    max_length_loss: ArrayLike = NO_QUALITY_LOSS_LIMIT,
 ) -> NDArray[np.int64]:
     """Return the index of the eligible model with the highest utility less margin, or -1 if there is none.
 
-    `cost_weight` is a number or one number per query. Ties go to the lowest index.
+    `cost_weight` and `max_length_loss` are each a number or one number per query. Ties go to the lowest index.
     """
     is_allowed = np.array([allowed_models is None or model.name in allowed_models for model in table.header.models])
     _, is_candidate = find_candidates(table, estimates, is_allowed, min_quality, max_cost, input_tokens)
-    utility = estimates.quality - np.reshape(cost_weight, (-1, 1)) * estimates.cost.astype(float) - estimates.margins
+    weights, max_losses = np.reshape(cost_weight, (-1, 1)), np.reshape(max_length_loss, (-1, 1))
+    if (max_losses < NO_QUALITY_LOSS_LIMIT).any():
+        lower_quality = np.where(is_candidate, estimates.quality.astype(float) - estimates.margins, -np.inf)
+        thresholds = compute_loss_thresholds(lower_quality, weights * estimates.output_cost, max_losses)
+        is_candidate = is_candidate & (lower_quality >= thresholds)
+    utility = estimates.quality - weights * estimates.cost.astype(float) - estimates.margins
     return np.where(is_candidate.any(axis=1), np.where(is_candidate, utility, -np.inf).argmax(axis=1), -1)
+
+
+def compute_loss_thresholds(lower_quality: Array, weighted_costs: Array, max_losses: Array) -> Array:
+    """Return [n, 1]: `lower_quality` of the model that is best at `weighted_costs`, less `max_losses` [n, 1]."""
+    best_models = (lower_quality - weighted_costs).argmax(axis=1, keepdims=True)
+    thresholds = np.take_along_axis(lower_quality, best_models, axis=1) - max_losses
+    return np.where(max_losses < NO_QUALITY_LOSS_LIMIT, thresholds, -np.inf)

@@ -63,6 +63,4 @@ def _compute_thresholds(parameters: Array, lower_quality: Array, output_cost: Ar
     has_length_limit = (parameters["input_tokens"] > 0) & (parameters["max_length_loss"] < NO_QUALITY_LOSS_LIMIT)
     max_losses = np.where(has_length_limit, parameters["max_length_loss"], parameters["max_quality_loss"])[:, None]
     cost_weights = np.where(has_length_limit, parameters["cost_weight"], 0)[:, None]
-    best_models = (lower_quality - cost_weights * output_cost).argmax(axis=1, keepdims=True)
-    thresholds = np.take_along_axis(lower_quality, best_models, axis=1) - max_losses
-    return np.where(max_losses < NO_QUALITY_LOSS_LIMIT, thresholds, -np.inf)
+    return reference.compute_loss_thresholds(lower_quality, cost_weights * output_cost, max_losses)

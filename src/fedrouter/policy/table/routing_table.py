@@ -186,7 +186,7 @@ class RoutingTable:
         `input_tokens` is the length of the prompt; without it, a typical length applies. `cached_tokens` is the part
         that is read from the prompt cache; without it, the usual share applies. With `explore`, choose an eligible
         model to learn about instead. `max_quality_loss` excludes models that far below the best eligible one.
-        Without it and `cost_weight`, those 0.05 below the choice for the bare question are excluded.
+        Without it, those `max(0.05, cost_weight / 200)` below the choice for the bare question are excluded.
         `task` is a tag from `header.tasks`. Any other tag has no effect.
         """
         fields = self.parse_parameters(cost_weight, min_quality, max_cost, allowed_models, explore, max_quality_loss)

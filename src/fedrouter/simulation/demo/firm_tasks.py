@@ -99,7 +99,9 @@ def score_firm_node(firm: DemoFirm, version: int) -> Score:
     """Score the node's decisions on the firm's test queries, at the firm's own prices, which nobody has entered."""
     queries = firm.simulation.sample_queries(TEST_QUERY_COUNT)
     with open_firm_node(firm, version) as node:
-        route = partial(node.route_text_batch, input_tokens=queries.input_tokens, min_table_version=version)
+        route = partial(
+            node.route_text_batch, input_tokens=queries.input_tokens, max_quality_loss=1, min_table_version=version
+        )
         choices = [get_model_indices(route(queries.texts, weight).models) for weight in FRONTIER_COST_WEIGHTS]
     return score_choices(np.stack(choices), attach_embeddings(queries))
 

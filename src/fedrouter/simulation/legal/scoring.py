@@ -29,7 +29,7 @@ def score_legal_table(
     """
     tasks = [TASKS[index] for index in queries.tasks] if has_tasks else None
     batches = (
-        table.route_batch(embeddings, weight, input_tokens=queries.input_tokens, task=tasks)
+        table.route_batch(embeddings, weight, input_tokens=queries.input_tokens, task=tasks, max_quality_loss=1)
         for weight in FRONTIER_COST_WEIGHTS
     )
     choices = [get_model_indices(batch.models, models) for batch in batches]
