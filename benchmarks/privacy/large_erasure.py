@@ -83,9 +83,10 @@ def send_other_traffic(traffic, stop_event, seconds_by_call, errors):
 
 
 def get_memory_mib(process):
-    """Return the largest resident set among `process` and its children."""
+    """Return the largest resident set among `process` and its children, without the pages of files."""
     try:
-        return max(entry.memory_info().rss for entry in (process, *process.children(recursive=True))) >> 20
+        sizes = (entry.memory_info() for entry in (process, *process.children(recursive=True)))
+        return max(size.rss - size.shared for size in sizes) >> 20
     except psutil.NoSuchProcess:
         return 0
 

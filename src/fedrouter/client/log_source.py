@@ -55,6 +55,8 @@ class LogBatch:
     # From `read_segments`: [n, dimension], zero unless an earlier release embedded another text of the row.
     previous_embeddings: NDArray[np.float32] | None = None
     is_feedback: NDArray[np.bool_] | None = None  # [n]; only from `read_segments`, for the rows of a node's feedback.
+    # [n]; only for a ledger from before the name filter, for a row that has only a part of its text.
+    is_excerpt: NDArray[np.bool_] | None = None
     task_hashes: NDArray[np.uint32] | None = None  # [n]; from `hash_task`.
 
 

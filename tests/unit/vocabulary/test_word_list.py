@@ -11,6 +11,7 @@ import pytest
 import fedrouter
 from fedrouter.client.erasure.erase import erase_rows
 from fedrouter.client.erasure.erased_queries import ErasedQueries
+from fedrouter.client.ledger.holds import resolve_hold
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.logs import open_log
 from fedrouter.client.summarize.summarizer import open_source
@@ -495,11 +496,8 @@ def test_ledger_of_one_client_moves_into_the_filter_once_its_rows_have_matters(t
     assert summary.sizes.tolist() == old_summary.sizes.tolist()
 
 
-_NO_DIGEST_MARK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: the ledger has no digest")
-
-
-@pytest.mark.parametrize("suffix", ["for arson", pytest.param("for Okafor and Ivanov", marks=_NO_DIGEST_MARK)])
-def test_text_that_was_erased_before_the_filter_is_withheld_from_later_feedback(tmp_path, suffix):
+def erase_before_the_filter(tmp_path, suffix):
+    """Return the remaining rows, the erased ones, and the number of queries in a summary of the former."""
     # Undated rows would be held as suspected duplicates.
     rows = [row | {"timestamp": "2026-01-01"} for row in create_rows(400) + create_rows(100, 1, suffix, matter="7")]
     rows, erased_rows = rows[:400], rows[400:]
@@ -509,11 +507,32 @@ def test_text_that_was_erased_before_the_filter_is_withheld_from_later_feedback(
     with LedgerStore(tmp_path / "state").update_ledger() as ledger:
         ledger.text_digests.count = 0  # Earlier releases recorded none, neither in the ledger nor in an erasure.
     erase_rows(tmp_path / "state", {"matter": ["7"]})
-    query_count = summarize_text_log(tmp_path, rows).sizes.sum()
+    return rows, erased_rows, summarize_text_log(tmp_path, rows).sizes.sum()
+
+
+@pytest.mark.parametrize("suffix", ["for arson", "for Okafor and Ivanov"])
+def test_text_that_was_erased_before_the_filter_is_withheld_from_later_feedback(tmp_path, suffix):
+    rows, erased_rows, query_count = erase_before_the_filter(tmp_path, suffix)
     pairs = zip(create_rows(100, 2, client=None), erased_rows, strict=True)
     repeats = [row | {"query": old_row["query"], "timestamp": "2026-02-01"} for row, old_row in pairs]
     assert summarize_text_log(tmp_path, rows + convert_to_feedback(repeats)).sizes.sum() == query_count
     assert LedgerStore(tmp_path / "state").load_ledger().waiting_queries.count < 100
+
+
+def test_only_unlabeled_excerpts_are_held_for_such_a_text_and_only_until_the_firm_answers(tmp_path):
+    def add_feedback(seed, suffix, **labels):
+        new_rows = [row | {"timestamp": f"2026-02-0{seed}"} for row in create_rows(10, seed, suffix, **labels)]
+        rows.extend(convert_to_feedback(new_rows))
+        summarize_text_log(tmp_path, rows)
+        return [(hold.cause, hold.evaluation_count) for hold in store.load_header().holds if hold.resolution is None]
+
+    rows, store = erase_before_the_filter(tmp_path, "for Okafor and Ivanov")[0], LedgerStore(tmp_path / "state")
+    assert add_feedback(3, "for Nakamura") == add_feedback(4, "", client=None) == []
+    assert add_feedback(5, "for Nakamura", client=None) == [("erased_text", 10)]
+    with store.update_ledger() as ledger:
+        resolve_hold(ledger, ledger.header.holds[0].hold_id, "new")
+    assert add_feedback(6, "for Nakamura", client=None) == []
+    assert not store.load_ledger().queries.values["withhold_reasons"][500:].any()
 
 
 def create_german_rows(separator):

@@ -1,5 +1,6 @@
 """Recognizes erased queries in files that hold embeddings but no identifiers, such as an audit log."""
 
+import tempfile
 from collections.abc import Sequence
 from itertools import compress
 
@@ -20,6 +21,8 @@ from fedrouter.numerics.compilation import njit
 _MAX_DISTANCE = 8
 # Two signatures within that distance are equal in one of this many parts of 3 bytes.
 _PART_COUNT = _MAX_DISTANCE + 1
+# With its index, a page takes 104 MiB.
+_PAGE_ROW_COUNT = 1 << 20
 
 
 def list_signatures(ledger: Ledger, queries: NDArray[np.intp]) -> list[tuple[Array, Array]]:
@@ -43,23 +46,37 @@ def _list_keyed_digests(ledger: Ledger, queries: Array) -> Array:
 
 
 class RecordSignatures:
-    """The signatures of the erased queries that nodes hold. One takes 32 bytes, and its embedding up to thousands."""
+    """The signatures of the erased queries that nodes hold. Each full page of them is in a temporary file."""
 
     def __init__(self, ledger: Ledger) -> None:
         origins = [origin for origin, _ in list_signatures(ledger, np.empty(0, np.intp))]
         self._origins = {len(origin): origin.copy() for origin in origins}
         self._contents: dict[int, bytearray] = {}
+        self._full_pages: list[tuple[Array, Array]] = []
 
     def add_embeddings(self, embeddings: NDArray[np.float32]) -> None:
         origin = self._origins.setdefault(dimension := embeddings.shape[1], np.zeros(dimension, np.int16))
-        self._contents.setdefault(dimension, bytearray()).extend(compute_signatures(embeddings, origin).tobytes())
+        content = self._contents.setdefault(dimension, bytearray())
+        content.extend(compute_signatures(embeddings, origin).tobytes())
+        if len(content) >= _PAGE_ROW_COUNT * 8 * SIGNATURE_WORD_COUNT:
+            self._full_pages.append((origin, _map_copy(_decode_signatures(self._contents.pop(dimension)))))
 
     def list_spaces(self) -> list[tuple[Array, Array]]:
-        """Return the same form as `list_signatures`."""
-        return [
-            (self._origins[dimension], np.frombuffer(content, np.uint64).reshape(-1, SIGNATURE_WORD_COUNT))
-            for dimension, content in self._contents.items()
-        ]
+        """Return the same form as `list_signatures`, with an entry for each page."""
+        items = self._contents.items()
+        return [*self._full_pages, *((self._origins[key], _decode_signatures(content)) for key, content in items)]
+
+
+def _decode_signatures(content: bytearray) -> Array:
+    return np.frombuffer(content, np.uint64).reshape(-1, SIGNATURE_WORD_COUNT)
+
+
+def _map_copy(values: Array) -> Array:
+    """Return `values` in a private file without a name, which the kernel can drop from memory."""
+    with tempfile.TemporaryFile() as file:
+        file.write(values.data)
+        file.flush()
+        return np.asarray(np.memmap(file, values.dtype, "c", shape=values.shape))
 
 
 class ErasedQueries:
@@ -111,7 +128,7 @@ def _create_index(signatures: Array) -> tuple[Array, Array]:
     for part in range(_PART_COUNT):
         rows[part] = np.argsort(part_keys := _compute_part_keys(signatures, part))
         keys[part] = part_keys[rows[part]]
-    return keys, rows
+    return (keys, rows) if len(signatures) < _PAGE_ROW_COUNT else (_map_copy(keys), _map_copy(rows))
 
 
 def _compute_part_keys(signatures: Array, part: int) -> Array:

@@ -24,7 +24,7 @@ from fedrouter.formats.federation import get_time_ms
 from fedrouter.numerics.arrays import Array
 
 # These holds are about single rows, and not about those that have left the log.
-_SINGLE_ROW_CAUSES = "undeclared", "near_copies", "similar_rows"
+_SINGLE_ROW_CAUSES = "undeclared", "near_copies", "similar_rows", "erased_text"
 DECLARATION_ADVICE = (
     "If no row is ever added to the log again in a rewritten form, set append_only = true in the log config, or "
     "FEDROUTER_APPEND_ONLY=1. If rewritten rows keep their query_id or timestamp, set row_identity"
@@ -163,7 +163,7 @@ def _declare_row_identity(ledger: Ledger, row_identity: RowIdentity | None) -> N
         if hold.cause == "near_copies" and row_identity != "timestamp":
             hold.resolution = "new"
             _release_evaluations(ledger, np.flatnonzero(evaluations["hold_id"] == hold.hold_id))
-        elif hold.cause not in ("undeclared", "near_copies", "replaced_model"):
+        elif hold.cause not in ("undeclared", "near_copies", "replaced_model", "erased_text"):
             indices = np.flatnonzero(evaluations["hold_id"] == hold.hold_id)
             is_later_hold = evaluations["hold_id"] >= hold.hold_id
             doubtful = np.concatenate([indices[:0], *find_suspected_duplicates(ledger, is_later_hold).values()])

@@ -77,7 +77,7 @@ def create_empty_ledger(header: LedgerHeader, format_version: int) -> Ledger:
 
 
 def upgrade_ledger(ledger: Ledger, format_version: int) -> None:
-    # Version 8 has only added the hold cause "undeclared".
+    # Version 8 has only added the hold causes "undeclared" and "erased_text", and the packed fields of an erasure.
     if format_version >= 7:
         return
     old_cells = ledger.cells.values

@@ -139,7 +139,7 @@ class WithholdReason(IntFlag):
 ReleaseKind = Literal["upload", "summary", "erasure", "reset", "resolution"]
 HoldCause = Literal[
     "undeclared", "repeated_values", "reused_key", "departed_rows", "replaced_model", "near_copies", "similar_rows",
-    "before_upgrade",
+    "before_upgrade", "erased_text",
 ]  # fmt: skip
 HoldResolution = Literal["new", "rewritten"]
 

@@ -97,6 +97,13 @@ class ConvertedBatch:
         hashes[self.texts.rows], digests[self.texts.rows] = self.texts.hashes, self.texts.compute_digests(digests)
         return self.add_fields(text_hashes=hashes, text_digests=digests)
 
+    def mark_excerpts(self) -> "ConvertedBatch":
+        """Return this batch, which has its `text_digests`, with `is_excerpt`."""
+        assert self.rows.text_digests is not None
+        is_excerpt, rows = np.zeros(len(self.problems), np.bool_), self.texts.rows
+        is_excerpt[rows] = self.texts.compute_digests(0 * self.rows.text_digests) != self.rows.text_digests[rows]
+        return self.add_fields(is_excerpt=is_excerpt)
+
     def add_fields(self, **fields: NDArray[Any]) -> "ConvertedBatch":
         """Return this batch with further `fields` of its LogBatch."""
         return replace(self, rows=replace(self.rows, **cast(Any, fields)))

@@ -462,7 +462,7 @@ class FileLog:
                 batch = batch.add_fields(is_feedback=np.ones(len(batch.problems), np.bool_))
             if batch.texts and (earlier := self.unfiltered_space) and len(earlier.origin) == embedding_space.dimension:
                 space = replace(embedding_space, name=earlier.unfiltered_name)
-                batch = self._add_earlier_vectors(batch, batch.texts, space, self._unfiltered_embedder)
+                batch = self._add_earlier_vectors(batch, batch.texts, space, self._unfiltered_embedder).mark_excerpts()
             elif batch.python_cells:
                 batch = self._add_earlier_vectors(batch, batch.python_cells, embedding_space, self.embedder)
             self._cut_rows += [(index, batch.cut_row)] if batch.cut_row else []

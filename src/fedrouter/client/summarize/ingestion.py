@@ -15,6 +15,7 @@ from fedrouter.client.identity.cut_rows import keep_known_row
 from fedrouter.client.identity.encoding import compute_origin, encode_rows
 from fedrouter.client.identity.feedback_copies import FeedbackCopies
 from fedrouter.client.identity.row_identifier import RowIdentifier
+from fedrouter.client.identity.unfiltered_erasures import find_possible_repeats
 from fedrouter.client.ledger import retirement
 from fedrouter.client.ledger.cells import record_logged_values
 from fedrouter.client.ledger.groups import GroupCutter
@@ -268,6 +269,7 @@ class _Ingestion:
             self._erased_queries.append(erased_queries)
         ledger.withhold_queries(self._copies.find_copies(query_indices[is_new]), WithholdReason.DUPLICATE)
         self._withhold_doubtful_queries(query_indices[is_doubtful], "similar_rows")
+        self._withhold_doubtful_queries(query_indices[find_possible_repeats(ledger, window, is_new)], "erased_text")
         if self._holds_logged_rows:
             self._withhold_doubtful_queries(query_indices[is_new & ~window.is_feedback], "undeclared")
         return select_candidates(ledger, query_indices, is_new, has_own_vector, self._has_no_cluster)

@@ -29,6 +29,7 @@ class Window(NamedTuple):
     output_tokens: Array
     table_versions: Array
     is_feedback: Array
+    is_excerpt: Array
     price_factors: Array
     task_hashes: Array
     query_id_hashes: Array | None
@@ -93,6 +94,7 @@ def _create_window(parts: list[tuple[LogBatch, slice]]) -> Window:
         join_column("output_tokens", np.int64, UNKNOWN_TOKEN_COUNT),
         join_column("table_versions", np.int64, NOT_ROUTED),
         join_column("is_feedback", np.bool_),
+        join_column("is_excerpt", np.bool_),
         join_column("price_factors", np.float64),
         join_column("task_hashes", np.uint32),
         join_hashes("query_id_hashes"),
