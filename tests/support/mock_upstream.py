@@ -140,7 +140,11 @@ def reply_with_answer(tool_call_id=None):
 
 
 class MockUpstream:
-    """`requests` holds (headers, body) of each call, and `handlers` overrides the reply by upstream model name."""
+    """`requests` holds (headers, body) of each call, and `handlers` overrides the reply by upstream model name.
+
+    Like OpenAI, it refuses the unknown field of a worker's first call, unless `accepts_proxy_field`. Such a call is in
+    `refused_requests` instead, and the gateway must repeat it without the field.
+    """
 
     def __init__(self):
         self.url = None
@@ -148,6 +152,7 @@ class MockUpstream:
 
     def reset(self):
         self.requests, self.handlers, self.cancelled_models = [], {}, []
+        self.refused_requests, self.accepts_proxy_field = [], False
 
     @property
     def requested_models(self):
@@ -155,8 +160,11 @@ class MockUpstream:
 
     async def handle_request(self, request):
         body = await request.content.read()
-        self.requests.append((request.headers, body))
         fields = json.loads(body)
+        if "disable_fallbacks" in fields and not self.accepts_proxy_field:
+            self.refused_requests.append((request.headers, body))
+            return await reply_with_error(400, "unknown_parameter")(request, fields)
+        self.requests.append((request.headers, body))
         model = fields["model"]
         try:
             return await self.handlers.get(model, reply_with_answer())(request, fields)

@@ -1,16 +1,9 @@
 import pytest
 
-from tests.support.gateway import clear_shared_memory, create_completion, format_toml, run_gateway, run_services
+from tests.support.gateway import clear_shared_memory, format_toml, run_gateway, run_services
 
 # With these, every decision is for the cheapest eligible model.
 SETTINGS = {"cost_weight": 1e6, "node": {"exploration_rate": 0}}
-
-
-def identify_upstream(gateway, upstream):
-    """Until its first answer, a restricted request has one more field. No test may depend on being the first."""
-    upstream.reset()
-    create_completion(gateway)
-    upstream.reset()
 
 
 @pytest.fixture(scope="session")
@@ -34,7 +27,6 @@ def shared_gateway(services, tmp_path_factory):
     config_text = format_toml(SETTINGS | {"embedder": services.embedder, "upstreams": upstreams})
     directory, environment = tmp_path_factory.mktemp("gateway"), {"MOCK_KEY": "provider-key"}
     with run_gateway(directory, services.federation, config_text, environment=environment) as gateway:
-        identify_upstream(gateway, services.upstream)
         yield gateway
 
 

@@ -148,7 +148,6 @@ def test_first_call_to_a_proxy_without_the_parameter_has_no_fallback(services, g
         assert count_fallback_calls(new_gateway, gateway.clouds, services) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a reply shows that an upstream is a LiteLLM proxy")
 def test_unrestricted_first_call_to_a_proxy_without_the_parameter_has_no_fallback(services, gateway, start_gateway):
     upstreams = {services.models[1]: gateway.upstreams[services.models[1]] | {"parameters": {}}}
     with start_gateway(upstreams, environment={"LITELLM_KEY": LITELLM_KEY}) as new_gateway:

@@ -1,6 +1,7 @@
 """Providers that fail, hang or refuse, and what all workers learn from it."""
 
 import asyncio
+import itertools
 import json
 import os
 import threading
@@ -12,6 +13,7 @@ import psutil
 import pytest
 
 from fedrouter.errors import NotFoundError
+from fedrouter.integrations.rules.apis import APIS
 from fedrouter.integrations.rules.circuits import PROVIDER_SCOPE, Circuits
 from fedrouter.integrations.shared_memory import open_shared_map
 from fedrouter.router.audit.reader import find_record, parse_decision_id
@@ -297,7 +299,7 @@ def test_provider_that_refuses_unknown_fields_answers_a_workers_first_restricted
     async def handle_request(request, fields):
         return await (reply_with_error(400) if "disable_fallbacks" in fields else reply_with_answer())(request, fields)
 
-    upstream.handlers[model := services.models[0]] = handle_request
+    upstream.handlers[model := services.models[0]], upstream.accepts_proxy_field = handle_request, True
     with start_gateway({model: {"base_url": upstream.url}}) as gateway:
         for _ in range(2):
             assert not create_completion(gateway, routing={"allowed_models": [model]}).fedrouter["failed_models"]
@@ -311,8 +313,25 @@ def test_refusal_of_the_proxy_field_that_lists_stream_options_keeps_the_usage_of
         refuse_request = reply_with_error(400, "unknown field, expected one of model, messages, stream, stream_options")
         return await (refuse_request if "disable_fallbacks" in fields else reply_with_answer())(request, fields)
 
-    upstream.handlers[model := services.models[0]] = handle_request
+    upstream.handlers[model := services.models[0]], upstream.accepts_proxy_field = handle_request, True
     with start_gateway({model: {"base_url": upstream.url}}) as gateway:
         for _ in range(2):
             assert list(create_completion(gateway, stream=True, routing={"allowed_models": [model]}))
     assert [json.loads(body).get("stream_options") for _, body in upstream.requests] == [{"include_usage": True}] * 3
+
+
+def test_first_call_differs_from_its_repeat_only_by_the_proxy_field(start_gateway, services, upstream):
+    """No reply of the first model has status 200, so each of its calls is a first call."""
+    model, declared_model = services.models[:2]
+    upstream.handlers[model] = reply_with_error(500)
+    upstreams = {declared_model: {"base_url": f"{upstream.url}/direct", "unsupported": ["disable_fallbacks"]}}
+    cases = list(itertools.product(APIS, (False, True), ({"model": model}, {"model": "auto"})))
+    with start_gateway(upstreams | {model: {"base_url": upstream.url}}, max_attempts=1) as gateway:
+        assert create_completion(gateway, model=declared_model) and not upstream.refused_requests
+        upstream.requests.clear()
+        for api, is_stream, fields in cases:
+            clear_shared_memory(gateway.data_directory)
+            body = {api.messages_field: [{"role": "user", "content": "Draft a lease"}], "stream": is_stream, **fields}
+            assert gateway.http.post(f"/v1{api.path}", json=body | {"fedrouter": {"client": "Acme"}}).status_code == 500
+    first_bodies = [body.replace(b',"disable_fallbacks":true', b"", 1) for _, body in upstream.refused_requests]
+    assert first_bodies == [body for _, body in upstream.requests] and len(first_bodies) == len(cases)

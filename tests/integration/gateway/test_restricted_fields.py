@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from fedrouter.integrations.rules.apis import APIS
-from tests.integration.gateway.conftest import SETTINGS, identify_upstream
+from tests.integration.gateway.conftest import SETTINGS
 from tests.support.cluster import run_command, wait_until
 from tests.support.gateway import create_key_headers, format_toml, run_gateway, write_gateway_config
 from tests.support.logs import MARKER
@@ -72,7 +72,6 @@ def gateway(services, tmp_path_factory):
     config |= {"clients": {"Acme": {"allowed_providers": ["near"]}}}
     config |= {"teams": {"real estate": {"allowed_models": services.models[:3]}}}
     with run_gateway(tmp_path_factory.mktemp("gateway"), services.federation, format_toml(config)) as gateway:
-        identify_upstream(gateway, services.upstream)
         yield gateway
 
 

@@ -240,11 +240,7 @@ class CompletionService:
                 keep_alive, get_time = exchange.stream.keep_alive, self._router.clock.get_time
                 may_reuse = not exchange.stale_attempts
                 call = _Call(
-                    exchange,
-                    attempt,
-                    UpstreamCall(
-                        upstream, exchange.request, keep_alive, get_time, may_reuse, exchange.routing.is_restricted
-                    ),
+                    exchange, attempt, UpstreamCall(upstream, exchange.request, keep_alive, get_time, may_reuse)
                 )
             except BaseException:
                 exchange.routing.end_attempt(attempt, may_be_billed=False, is_sent=False)

@@ -45,6 +45,7 @@ class Upstream(ModelEndpoint):
         self.uses_stated_cost = settings.uses_stated_cost is not False
         # `stream_options` makes a chat stream report its usage. It is sent from this time on.
         self.stream_options_time = math.inf if "stream_options" in settings.unsupported else -math.inf
+        self._is_declared_direct = "disable_fallbacks" in settings.unsupported
         try:
             proxy = None if settings.proxy is None else parse_http_url(settings.proxy, "proxy")
             self._clients = {
@@ -82,8 +83,8 @@ class Upstream(ModelEndpoint):
         return request.is_stream and request.api is CHAT_API and self._base_url in _litellm_urls
 
     def is_identified(self) -> bool:
-        """Return whether a reply has shown if this is a LiteLLM proxy."""
-        return self._base_url in _other_urls or self._base_url in _litellm_urls
+        """Return whether a reply or the config has shown if this is a LiteLLM proxy."""
+        return self._base_url in _other_urls or self._base_url in _litellm_urls or self._is_declared_direct
 
     def refuses_proxy_field(self, status: int, body: bytes) -> bool:
         """Return whether `disable_fallbacks` may have caused an error. Not every provider names an unknown field."""

@@ -70,7 +70,6 @@ class UpstreamCall:
     def __init__(
         self, upstream: Upstream, request: ModelRequest, on_keep_alive: Callable[[], None] = lambda: None,
         get_time: Callable[[], float] = time.monotonic, may_reuse: bool = True,
-        is_restricted: Callable[[], bool] = lambda: True,
     ) -> None:  # fmt: skip
         self._get_time, self.timeout_seconds = get_time, upstream.timeout_seconds
         self._upstream, self._request, self._on_keep_alive = upstream, request, on_keep_alive
@@ -89,7 +88,7 @@ class UpstreamCall:
             and upstream.stream_options_time <= time.monotonic()
             and not (request.fields.get("stream_options") or {}).get("include_usage")
         )
-        self._assumes_proxy = not upstream.is_identified() and is_restricted()
+        self._assumes_proxy = not upstream.is_identified()
         self._reply = upstream.send_request(request, self._hides_usage, may_reuse, self._assumes_proxy)
         self._deadline = get_time() + self.timeout_seconds
 
