@@ -1,11 +1,10 @@
-# Three kinds of call can still pass a budget
+# Two kinds of call can still pass a budget
 
-**Found by** a review. All three are open, and each has a strict `xfail` test.
+**Found by** a review. Both are open, and each has a strict `xfail` test.
 
 | How it shows | Cause | Options, none of which was built | Test |
 |---|---|---|---|
 | Concurrent answers of a record length exceed a budget | A request without an output limit reserves 8,192 tokens | Reserving 131,072 leaves a small key two calls at once. Adding a limit to the request cuts answers | `test_concurrent_answers_of_a_record_length_stay_within_a_budget` |
 | A cancelled call with text costs more than its record | The usage comes last in a chat stream | Reading on, as for files, would make every cancelled answer cost its full length. Charging a token for each byte would overstate English four times | `test_cancelled_call_with_digits_counts_at_the_providers_tokens` |
-| The plug-in's fallback to a group without mapped models has no record | A record belongs to a decision, and that call has none | It needs an attempt without a decision in all of the plug-in's hooks. Refusing the fallback would end a documented use | `test_fallback_to_a_group_without_mapped_models_is_recorded` |
 
 [What a call reserves](reservations.md) has the rules around them.

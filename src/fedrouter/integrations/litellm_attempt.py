@@ -146,7 +146,7 @@ class PendingAttempt:
             self.routing.record_failure(self.attempt, kind, find_retry_delay(headers, body))
         if output_tokens := getattr(partial_usage, "completion_tokens", None):
             self.has_content, self.answer.usage.output_tokens = True, output_tokens
-        self._end_call(error is None or partial_usage is not None or _may_be_billed(error))
+        self._end_call(error is None or partial_usage is not None or may_be_billed(error))
         can_retry = self.routing.has_untried_model() and self.routing.count_attempts() < DEFAULT_MAX_ATTEMPTS
         if error is not None and kind is not ErrorKind.PROVIDER and can_retry and not self.has_content:
             self.retried_refusal = error, status, type(error)
@@ -200,6 +200,10 @@ class PendingAttempt:
         )
 
 
+def is_same_model(litellm_model: str, other_model: str) -> bool:
+    return litellm_model.split("/")[-1] == other_model.split("/")[-1]
+
+
 def convert_model_object(value: Any) -> Any:
     """Return a Pydantic object as a dictionary. Pydantic's warnings can quote its text."""
     return value.model_dump(exclude_none=True, warnings=False) if hasattr(value, "model_dump") else value
@@ -248,7 +252,7 @@ def _find_listed_cost(litellm_model: str, answer: Answer) -> float | None:
     return None
 
 
-def _may_be_billed(error: BaseException) -> bool:
+def may_be_billed(error: BaseException) -> bool:
     """Return whether the provider got the request, and replied with no error status."""
     causes = [cause for cause in _iterate_causes(error) if isinstance(cause, httpx.TransportError | TimeoutError)]
     is_unconnected = any(isinstance(cause, httpx.ConnectError | httpx.ConnectTimeout) for cause in causes)

@@ -23,8 +23,7 @@ from litellm.types.router import RoutingContext
 
 from fedrouter.embedders import Embedder
 from fedrouter.errors import FedRouterError, InvalidInputError, NoEligibleModelError, RetryLaterError
-from fedrouter.formats.usage import Caller
-from fedrouter.integrations.litellm_attempt import PendingAttempt, is_failed_response, read_response
+from fedrouter.integrations.litellm_attempt import PendingAttempt, is_failed_response, is_same_model, read_response
 from fedrouter.integrations.litellm_calls import (
     METADATA_FIELDS,
     SIGNALS_KEY,
@@ -43,6 +42,7 @@ from fedrouter.integrations.litellm_restrictions import (
     remove_neutral_keywords,
     wrap_synchronous_calls,
 )
+from fedrouter.integrations.litellm_unmapped import UnmappedCalls
 from fedrouter.integrations.messages import DEFAULT_BUDGET_POLICY, BudgetPolicy, DecisionReport, RoutingSettings
 from fedrouter.integrations.routed_request import RoutedRequest
 from fedrouter.integrations.rules.apis import CHAT_API, COMPLETIONS_API, RESPONSES_API
@@ -133,6 +133,7 @@ class RoutingPlugin(CustomLogger):
         }
         self._text_router.apply_settings(*settings, endpoints)
         self._pending_attempts: dict[str, PendingAttempt] = {}
+        self._unmapped_calls = UnmappedCalls(self._text_router)
         # Each of these models gets `stream_options` from its time on.
         self._stream_options_times = {
             name: math.inf for name, entry in settings[0].items() if "stream_options" in entry.unsupported
@@ -240,17 +241,18 @@ class RoutingPlugin(CustomLogger):
             return kwargs
         pending, changes = self._pending_attempts.get(signals.get(FIELD_NAME, {}).get("decision_id")), {}
         # A call that LiteLLM translates passes here again, possibly with another provider prefix.
-        if pending is None or pending.has_failed or not _is_same_model(pending.litellm_model, model):
+        if pending is None or pending.has_failed or not is_same_model(pending.litellm_model, model):
             with _convert_errors(model):
                 is_node_restricted = call.get("is_routed") and self._text_router.node.allowed_models is not None
                 is_undecided = call.get("is_routed") and model in self._models.values()
-                if has_restriction(_read_call_options(kwargs)) or is_node_restricted or is_undecided:
+                if has_restriction(options := _read_call_options(kwargs)) or is_node_restricted or is_undecided:
                     raise NoEligibleModelError(
                         f"the table did not choose model={model}, so restrictions such as allowed_models cannot hold"
                     )
-                if call.get("is_routed"):  # LiteLLM also falls back after a refusal for the budget.
-                    usage = self._text_router.usage
-                    usage.release_budget(await usage.reserve_budget(Caller(), 0.0))
+                earlier = router_call.attempts[-1].attempt.estimate if router_call and router_call.attempts else None
+                # LiteLLM also falls back after a refusal for the budget.
+                is_budgeted = bool(call.get("is_routed"))
+                await self._unmapped_calls.start_call(remove_options(kwargs), call_type, options, earlier, is_budgeted)
         else:
             if pending.routing.is_restricted() and may_substitute_model(kwargs):
                 with _convert_errors(model):  # LiteLLM adds its defaults after the decision.
@@ -272,6 +274,8 @@ class RoutingPlugin(CustomLogger):
         self, request_data: dict[str, Any], response: object, call_type: object
     ) -> None:
         """LiteLLM skips this hook for a reply from its cache, but not for the call that translates that reply."""
+        if not hasattr(response, "__aiter__"):
+            await self._unmapped_calls.record_reply(request_data.get("litellm_logging_obj"), response)
         if (pending := self._find_attempt(request_data)) and (answer := read_response(response)):
             if (router_call := current_call.get()) is not None and is_failed_response(response):
                 pending.record_failure(None)
@@ -286,6 +290,7 @@ class RoutingPlugin(CustomLogger):
 
     async def async_log_success_event(self, kwargs: Any, response_obj: Any, start_time: Any, end_time: Any) -> None:
         """LiteLLM also calls this for a stream that its caller has left."""
+        await self._unmapped_calls.record_answer(kwargs, response_obj)
         fields = kwargs.get("litellm_params") or {}
         if (pending := self._find_attempt(fields)) is not None:
             pending.is_cached |= bool(kwargs.get("cache_hit"))
@@ -302,12 +307,13 @@ class RoutingPlugin(CustomLogger):
 
     async def async_log_failure_event(self, kwargs: Any, response_obj: Any, start_time: Any, end_time: Any) -> None:
         """LiteLLM awaits this before it decides on a retry, which it does by the attributes of the exception."""
+        self._unmapped_calls.record_failure(kwargs)
         if (pending := self._find_attempt(kwargs.get("litellm_params") or {})) is None:
             return
         # A stream's failure is logged in the background, when the metadata may already name the next attempt.
         model, failed_models = str(kwargs.get("model")), pending.attempt.decision.failed_models
-        is_earlier = any(_is_same_model(self._models[name], model) for name in failed_models)
-        if _is_same_model(pending.litellm_model, model) or not is_earlier:
+        is_earlier = any(is_same_model(self._models[name], model) for name in failed_models)
+        if is_same_model(pending.litellm_model, model) or not is_earlier:
             pending.record_failure(kwargs.get("exception"), kwargs.get("combined_usage_object"))
 
     async def async_post_call_response_headers_hook(
@@ -433,10 +439,6 @@ def _convert_keywords(keywords: Mapping[str, object], settings_type: type[_Setti
         return msgspec.convert(keywords, settings_type)
     except msgspec.ValidationError as error:
         raise InvalidInputError(f"invalid keyword{subject}: {error}") from None
-
-
-def _is_same_model(litellm_model: str, other_model: str) -> bool:
-    return litellm_model.split("/")[-1] == other_model.split("/")[-1]
 
 
 def _read_call_options(fields: Mapping[str, Any]) -> RouteOptions:

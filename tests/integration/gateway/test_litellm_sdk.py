@@ -653,15 +653,39 @@ def test_spent_budget_stops_the_fallback_to_another_group(create_router, send_ca
     assert upstream.requested_models == [services.models[0]]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a call without a decision has no usage record")
-def test_fallback_to_a_group_without_mapped_models_is_recorded(create_router, runner, upstream, services, node):
-    upstream.handlers = dict.fromkeys(services.models, reply_with_error(500))
-    router, plugin = create_router(num_retries=0, fallbacks=[{"auto": ["backup"]}])
-    runner.run(router.acompletion(model="auto", messages=MESSAGES))
+@pytest.mark.parametrize("is_stream", [False, True])
+@pytest.mark.parametrize("method_name", ["acompletion", "aresponses", "aanthropic_messages"])
+def test_fallback_to_a_group_without_mapped_models_is_recorded(
+    create_router, runner, upstream, services, node, monkeypatch, method_name, is_stream
+):
+    """The backup refuses the first call, and answers its retry."""
+
+    async def reply_to_backup(request, fields):
+        is_first = upstream.requested_models.count("backup") == 1
+        return await (reply_with_error(500) if is_first else reply_with_answer())(request, fields)
+
+    async def call_router():
+        prompt = {"input": "Draft a lease"} if method_name == "aresponses" else {"messages": MESSAGES, "max_tokens": 9}
+        reply = await getattr(router, method_name)(model="auto", stream=is_stream, fedrouter=labels, **prompt)
+        assert not is_stream or [chunk async for chunk in reply]
+        async with asyncio.timeout(60):
+            while not any(total.output_tokens for total in list_backup_totals()):
+                await asyncio.sleep(0.05)
+
+    def list_backup_totals():
+        totals = list_monthly_totals(node.data_directory)
+        return [total for total in totals if (total.model, total.client) == ("openai/backup", labels["client"])]
+
+    upstream.handlers = dict.fromkeys(services.models, reply_with_error(500)) | {"backup": reply_to_backup}
+    prices = dict.fromkeys(("input_cost_per_token", "cache_read_input_token_cost", "output_cost_per_token"), 0.001)
+    monkeypatch.setitem(litellm.model_cost, "openai/backup", prices | {"litellm_provider": "openai", "mode": "chat"})
+    labels = {"client": f"Acme {method_name} {is_stream}"}
+    router, plugin = create_router(num_retries=1, fallbacks=[{"auto": ["backup"]}])
+    runner.run(call_router())
     plugin.close()
-    assert upstream.requested_models[-1] == "backup"
-    if not any("backup" in total.model for total in list_monthly_totals(node.data_directory)):
-        pytest.fail("no usage record names the model that answered")
+    assert upstream.requested_models[-2:] == ["backup"] * 2
+    totals = {total.outcome: (total.call_count, total.cost) for total in list_backup_totals()}
+    assert totals == {"refused": (1, 0), "answer": (1, pytest.approx(0.005))}
 
 
 def test_calls_that_are_cancelled_after_they_stall_are_failures(create_router, runner, upstream, services, monkeypatch):
