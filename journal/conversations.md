@@ -76,10 +76,10 @@ A gateway that was cut off from the store for 2 s answered at once, and the othe
 |---|---|
 | Hold a reply with a tool call until the store has it | Every agent stops for the outage, and after 30 s the turn moves anyway |
 | Repeat every miss for some seconds | It delays each exchange that began outside the gateway, and covers no longer partition |
-| Tag every ID | It also covers a lost disk, but rewrites every tool call and every later request, and callers that compare IDs with a provider's log lose them |
-| **Tag an ID if the commit has failed, or if it is a counter** (chosen) | An ordinary exchange stays byte for byte |
+| Tag an ID if the commit has failed, or if it is a counter | Built first, because an ordinary exchange stays byte for byte. It [misses every loss after the commit](bug-tool-result-moves-after-a-lost-disk.md), and a stream must wait for the commit before it forwards an ID |
+| **Tag every ID** (chosen) | It needs no store. Every tool call and every later request is rewritten, and a caller must remove the tag to compare an ID with a provider's log |
 
-A stream now waits for the commit before it forwards a tool call's ID, because that cannot be changed later. The tag is not signed: it only chooses among the models that its caller may name.
+The tag is not signed: it only chooses among the models that its caller may name.
 
 ## Whose turn it is
 

@@ -93,12 +93,7 @@ class ConversationIndex:
         if self._store.is_shared and not (writer := self._usage.start_syncing()).is_offline:
             writer.start_commit()
 
-    async def share_turns(self) -> None:
-        """Wait until every gateway can find the recorded turns, unless this one `is_cut_off`."""
-        if self._store.is_shared:
-            await self._usage.flush_records()
-
-    def is_cut_off(self) -> bool:
+    def _is_cut_off(self) -> bool:
         return self._store.is_shared and self._usage.start_syncing().is_offline
 
     async def find_owners(
@@ -110,7 +105,7 @@ class ConversationIndex:
         """
         owners = {key: entry[0] for key in keys if (entry := self._entries.get_entry(key ^ _OWNER_KEY_MASK))}
         missing_keys = {_to_signed(key): key for key in keys if key not in owners}
-        if not missing_keys or (self.is_cut_off() and not may_wait):
+        if not missing_keys or (self._is_cut_off() and not may_wait):
             return owners
         writer, start_time = self._usage.start_syncing(), time.monotonic()
         deadline = (self._online_time if writer.is_offline else start_time) + EXCHANGE_TIMEOUT_SECONDS

@@ -36,6 +36,10 @@ def start_exchange(gateway, api, model, is_stream=False):
     return [QUESTION, call, {"role": "user", "content": [{"type": "tool_result", "tool_use_id": call_id}]}]
 
 
+def remove_suffix(messages, call_id):
+    return json.loads(re.sub(rf"{call_id}\w*", call_id, json.dumps(messages)))
+
+
 def fetch_model(gateway, api, messages):
     return send_request(gateway, api, messages).json()["fedrouter"]["model"]
 
@@ -85,19 +89,23 @@ def test_counter_id_keeps_its_model_without_any_record(gateway, upstream, servic
 
 def test_equal_prompt_after_a_reboot_moves_no_tool_result(gateway, upstream, services):
     upstream.handlers[services.models[2]] = reply_with_answer(call_id := f"call_{uuid.uuid4().hex}x")
-    messages = start_exchange(gateway, CHAT_API, services.models[2])
+    messages = remove_suffix(start_exchange(gateway, CHAT_API, services.models[2]), call_id)  # Only the store knows.
     assert messages[-1]["tool_call_id"] == call_id
     clear_volatile_state(gateway.data_directory)
     assert fetch_model(gateway, CHAT_API, [QUESTION]) == services.models[0]
     assert fetch_model(gateway, CHAT_API, messages) == services.models[2]
 
 
-@pytest.mark.xfail(strict=True, reason="a unique ID gets no tag while the store has its turn")
-def test_tool_exchange_keeps_its_model_when_a_lone_gateway_loses_its_disk(gateway, upstream, services):
-    upstream.handlers[services.models[2]] = reply_with_answer(f"call_{uuid.uuid4().hex}x")
-    messages = start_exchange(gateway, CHAT_API, services.models[2])
+@pytest.mark.parametrize("is_stream", [False, True])
+@pytest.mark.parametrize("api", APIS, ids=lambda api: api.name)
+def test_tool_exchange_keeps_its_model_when_a_lone_gateway_loses_its_disk(gateway, upstream, services, api, is_stream):
+    upstream.handlers[services.models[2]] = reply_with_answer(call_id := f"call_{uuid.uuid4().hex[:23]}x")
+    messages = start_exchange(gateway, api, services.models[2], is_stream)
     clear_shared_memory(gateway.data_directory)
-    assert fetch_model(gateway, CHAT_API, messages) == services.models[2]
+    assert fetch_model(gateway, api, messages) == services.models[2]
+    assert json.loads(upstream.requests[-1][1])[api.messages_field] == remove_suffix(messages, call_id)
+    # OpenAI's IDs have 29 characters, and its API accepts 40.
+    assert {len(text) for text in re.findall(rf"{call_id}\w*", json.dumps(messages))} == {40}
 
 
 @pytest.mark.parametrize("max_attempts", [2, 3])

@@ -2,7 +2,6 @@
 
 import asyncio
 import functools
-import itertools
 import logging
 import time
 from collections.abc import Callable
@@ -40,7 +39,7 @@ from fedrouter.integrations.rules.provider_errors import (
     classify_error,
     find_error_status,
 )
-from fedrouter.integrations.rules.request_profile import RequestProfile, is_unique_identifier
+from fedrouter.integrations.rules.request_profile import RequestProfile
 from fedrouter.integrations.rules.restrictions import FIELD_NAME, narrow_models
 from fedrouter.integrations.text_router import TextRouter
 from fedrouter.integrations.trials import HoldoutRequest, ShadowRequest
@@ -223,14 +222,8 @@ class CompletionService:
         await self._router.flush_records()
         body, decision = call.upstream.body, call.attempt.decision
         if call_ids := call.upstream.answer.call_ids:
-            body = add_tags(request.api, body, self._select_tagged_ids(call_ids), decision.model)
+            body = add_tags(request.api, body, call_ids, decision.model)
         return encode_reply(200, _insert_decision(body, decision), headers=header_lines)
-
-    def _select_tagged_ids(self, call_ids: list[str]) -> list[str]:
-        """Call this after a flush. Return those by which a later request may not find its turn."""
-        if self._router.conversations.is_cut_off():
-            return call_ids
-        return list(itertools.filterfalse(is_unique_identifier, call_ids))
 
     async def _find_answer(self, exchange: _Exchange, attempt: Attempt | None) -> _Call | None:
         """Return the first call that has content, starting with `attempt`."""
@@ -336,7 +329,6 @@ class CompletionService:
         upstream, decision, cause = call.upstream, call.attempt.decision, "error event"
         events, identifiers = upstream.events, upstream.answer.identifiers
         recorded_count, error_kind, call_ids = None, ErrorKind.PROVIDER, upstream.answer.call_ids
-        checked_count, checked_ids, tagged_ids = 0, set[str](), list[str]()
         self._streams[call] = self._calls.pop(call, None)
         try:
             await self._wait_for_batch()
@@ -346,13 +338,8 @@ class CompletionService:
                 if recorded_count != len(identifiers):
                     call.exchange.routing.record_turn(call.attempt, identifiers[recorded_count:])
                     recorded_count = len(identifiers)
-                    new_ids, checked_count = list(set(call_ids[checked_count:]) - checked_ids), len(call_ids)
-                    if new_ids:
-                        checked_ids.update(new_ids)
-                        await self._router.conversations.share_turns()
-                        tagged_ids += self._select_tagged_ids(new_ids)
-                if tagged_ids:
-                    events[:] = [add_tags(upstream.answer.api, event, tagged_ids, decision.model) for event in events]
+                if call_ids:
+                    events[:] = [add_tags(upstream.answer.api, event, call_ids, decision.model) for event in events]
                 if upstream.ending is not None:
                     await self._wait_for_batch()
                     break

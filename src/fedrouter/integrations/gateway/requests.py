@@ -149,9 +149,10 @@ def decode_request(api: Api, header_lines: bytes, body: bytes) -> ModelRequest:
         request = _decode_fields(api, header_lines, body)
     else:
         request = _add_prompt(api, header_lines, body_without_prompt, prompt)
-    if _FIELD_NAME_BYTES in bytes(prompt):  # One search finds both a misplaced object and a tag.
+    if _FIELD_NAME_BYTES in (content := bytes(prompt)):
         refuse_forwarded_options(request.fields[name])
-        request.document[name] = msgspec.Raw(remove_tags(bytes(prompt)))
+    if len(untagged_content := remove_tags(content)) < len(content):
+        request.document[name] = msgspec.Raw(untagged_content)
     return request
 
 

@@ -104,7 +104,7 @@ class Answer(msgspec.Struct, eq=False):
     usage: ReportedUsage = msgspec.field(default_factory=ReportedUsage)
     text_parts: list[str] = []
     identifiers: list[object] = []
-    call_ids: list[str] = []  # Those of the tool calls that the caller runs.
+    call_ids: set[str] = set()  # Those of the tool calls that the caller runs.
     message_id: object = None  # In the Messages API.
     finished_choices: set[str] = set()
     model: object = None
@@ -213,7 +213,7 @@ class Answer(msgspec.Struct, eq=False):
     def _add_call_id(self, call_id: object) -> None:
         if call_id and isinstance(call_id, str):
             self.identifiers.append(call_id)
-            self.call_ids.append(call_id)
+            self.call_ids.add(call_id)
 
     def _has_output(self) -> bool:
         return bool(self.other_output_size or self.has_tool_call or self._omitted_text_size or any(self.text_parts))

@@ -247,10 +247,6 @@ def compute_identifier_keys(identifiers: list[Any], request_key: int = 0) -> lis
     return [compute_key(text, request_key if request_key and _is_counter(text) else 0) for text in texts]
 
 
-def is_unique_identifier(identifier: str) -> bool:
-    return not _is_counter(_normalize_identifier(identifier))
-
-
 def _normalize_identifier(identifier: str) -> str:
     return _replace_special_characters(split_tag(identifier)[0].partition(_ID_SUFFIX_START)[0])
 
