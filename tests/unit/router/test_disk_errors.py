@@ -131,13 +131,25 @@ def test_block_with_a_full_floor_directory_applies_and_stops_no_blend(publisher,
         assert wait_until(lambda: router.route(EMBEDDINGS[0]).blend_digest)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a starting worker applies the blend by itself")
 def test_worker_that_starts_on_a_full_disk_uses_the_blend_of_the_running_workers(publisher, open_router, directory):
     running = open_router()
     with refuse_new_files(directory / "prepared"):
         write_file_atomically(running.blend_path, create_blend(publisher.tables[5]).to_bytes())
         blend_digest = open_router().route(EMBEDDINGS[0]).blend_digest
         assert running.route(EMBEDDINGS[0]).blend_digest == blend_digest
+    blend_digest = open_router().route(EMBEDDINGS[0]).blend_digest
+    assert blend_digest and wait_until(lambda: running.route(EMBEDDINGS[0]).blend_digest == blend_digest)
+
+
+def test_node_that_starts_on_a_full_disk_does_not_return_to_an_erased_blend(publisher, open_router, directory):
+    router = open_router()
+    write_file_atomically(router.blend_path, create_blend(publisher.tables[5]).to_bytes())
+    blend_digest = wait_until(lambda: router.route(EMBEDDINGS[0]).blend_digest)
+    router.close()
+    router.blend_path.unlink()
+    (directory / "blends" / f"{blend_digest}.blend").write_bytes(b"")
+    with refuse_new_files(directory / "prepared"):
+        assert not open_router().route(EMBEDDINGS[0]).blend_digest
 
 
 def test_block_with_a_read_only_data_directory_reaches_the_coordinator(publisher, open_router, directory, monkeypatch):

@@ -115,17 +115,24 @@ class TableLoader:
     def load_table(self, version: int) -> RoutingTable:
         """If the blend file has changed since the follower prepared `version`, a running worker takes that result.
 
-        Blending would stall its decisions for a second, and the follower is about to prepare the new blend.
+        Blending would stall its decisions for a second, and the follower is about to prepare the new blend. A starting
+        worker takes the new blend only if it can store the result, because that makes the running ones take it too.
         """
-        path = self._find_prepared_path(version) or self._get_prepared_path(version)
-        if (self._loaded_table is not None or self._has_awaited_first_table) and not os.path.exists(path):
+        path, earlier_path = self._find_prepared_path(version) or self._get_prepared_path(version), None
+        if not os.path.exists(path):
             with contextlib.suppress(OSError):
                 paths = self._prepared_directory.glob(f"[!.]*-{self._price_digest}-{self._path_digest}-{version}")
-                path = str(max(paths, key=os.path.getmtime, default=path))
+                earlier_path = max(map(str, paths), key=os.path.getmtime, default=None)
+        if earlier_path and (self._loaded_table is not None or self._has_awaited_first_table):
+            path, earlier_path = earlier_path, None
         if (table := _read_prepared_table(path, version)) is None:
             path = self._get_prepared_path(version)
             table = self._store.load_table(version)[0]
             table = _blend_table(table, self._read_blend(table))
+            if earlier_path and not self._store_prepared_table(path, table):
+                earlier_table = _read_prepared_table(earlier_path, version)
+                if earlier_table is not None and not self._is_blend_erased(earlier_table.blend_digest):
+                    path, table = earlier_path, earlier_table
         self._loaded_source, self._loaded_table = _get_source(path), table
         return table
 
@@ -135,6 +142,20 @@ class TableLoader:
         if table is not None and (table.version, get_blend_prefix(table.blend_digest)) == (version, blend_prefix):
             return table
         return self._find_local_table(version, blend_prefix) or self._find_stored_table(version, blend_prefix)
+
+    def _store_prepared_table(self, path: str, table: RoutingTable) -> bool:
+        """Return False if the disk refuses it, or the copy of its blend."""
+        with contextlib.suppress(OSError):
+            self._store_blend()
+            write_file_atomically(path, table.to_prepared_bytes())
+            return True
+        return False
+
+    def _is_blend_erased(self, digest: str) -> bool:
+        """An erasure empties the stored copy. A missing one may have been erased too."""
+        with contextlib.suppress(OSError):
+            return bool(digest) and not _get_blend_path(self._settings.data_directory, digest).stat().st_size
+        return True
 
     def _find_stored_table(self, version: int, blend_prefix: bytes) -> RoutingTable | None:
         if (store := self._settings.store).is_shared:
