@@ -52,7 +52,7 @@ kept their rates within the noise of 20%, and batches of 8 rows gained 9%.
 | The backlog at a batch's arrival, over its duration | Drafted. A batch that overtakes the others lifts the limit |
 | **4 s at the rate of answers since the oldest batch arrived** | It needs no memory of earlier loads. It applies from 16 batches and 1 s on, so a burst is served in full |
 
-The 4 s lie above the 3.3 s at which an `AsyncRouterClient` aims, so that it is not refused for its own backlog.
+The 4 s lie above the 3.3 s at which an `AsyncRouterClient` aims, so that it is not refused for its own backlog. They have since become [40% of the caller's stated timeout](bug-busy-node-refuses-waiting-batches.md).
 
 ## What stands in the way
 

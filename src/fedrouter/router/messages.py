@@ -1,6 +1,7 @@
 """The headers and JSON messages of a routing node, besides decisions."""
 
 import hmac
+import math
 from typing import Annotated, TypedDict
 
 import msgspec
@@ -16,15 +17,25 @@ TokenCount = Annotated[int, msgspec.Meta(ge=0, le=MAX_INPUT_TOKENS)]
 
 # In a reply, the table version that the node has prepared. In a request, that which all of a client's nodes have.
 PREPARED_VERSION_HEADER = b"fedrouter-prepared-version"
+# In a request, how long the caller waits for the reply.
+TIMEOUT_HEADER = b"fedrouter-timeout-ms"
 # A worker refuses a batch if its unfinished ones, without the largest, exceed this size.
 MAX_WAITING_BATCH_SIZE = 32 << 20
-_MAX_VERSION_DIGIT_COUNT = 18
+_MAX_DIGIT_COUNT = 18
 
 
 def parse_prepared_version(headers: dict[bytes, bytes]) -> int:
     """Return 0 for a missing or invalid header, which only affects the time of a switch of tables."""
-    value = headers.get(PREPARED_VERSION_HEADER, b"")
-    return int(value) if value.isdigit() and len(value) <= _MAX_VERSION_DIGIT_COUNT else 0
+    return _parse_number(headers.get(PREPARED_VERSION_HEADER, b""))
+
+
+def parse_timeout_seconds(headers: dict[bytes, bytes]) -> float:
+    """Return infinity for a missing or invalid header, with which a batch waits under overload."""
+    return _parse_number(headers.get(TIMEOUT_HEADER, b"")) / 1000 or math.inf
+
+
+def _parse_number(value: bytes) -> int:
+    return int(value) if value.isdigit() and len(value) <= _MAX_DIGIT_COUNT else 0
 
 
 class TableInfo(msgspec.Struct, frozen=True):

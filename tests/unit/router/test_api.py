@@ -3,6 +3,7 @@
 import asyncio
 import gc
 import json
+import re
 import weakref
 from types import SimpleNamespace
 from unittest import mock
@@ -14,6 +15,8 @@ from fedrouter.embedders import estimate_token_count
 from fedrouter.errors import EmbeddingSpaceError
 from fedrouter.http.server.application import HttpLimits, ServerState
 from fedrouter.router.audit.reader import find_record
+from fedrouter.router.client.nodes import NodePool
+from fedrouter.router.client.wire import create_text_request
 from fedrouter.router.options import RouteOptions
 from fedrouter.router.serving import batch_backlog, batches
 from fedrouter.router.serving.api import RouterApi
@@ -31,8 +34,8 @@ def create_sender(router):
     api = RouterApi(router._get_engine(), router._feedback_log, router.settings, b"token", counters, probes)
     state, headers = ServerState(api, HttpLimits()), b"Authorization: Bearer token\r\n"
 
-    def send_request(path, depth=1, **fields):
-        return Client(state).send(encode_request(json.dumps(fields).encode(), path, headers) * depth)
+    def send_request(path, depth=1, extra_headers=b"", **fields):
+        return Client(state).send(encode_request(json.dumps(fields).encode(), path, headers + extra_headers) * depth)
 
     return send_request
 
@@ -134,6 +137,29 @@ def test_lasting_overload_sheds_only_batches_with_a_request_behind_them(
         return await send_requests(send_request, 2), await send_requests(send_request, 0)
 
     assert asyncio.run(send_during_and_after_overload()) == (expected_statuses, [200] * depth)
+
+
+@pytest.mark.parametrize(
+    ("has_timeout", "depth", "expected_statuses"), [(False, 1, [200]), (True, 1, [503]), (False, 2, [503, 200])]
+)
+def test_batch_behind_a_long_backlog_waits_unless_it_is_pipelined_or_states_a_timeout(
+    router, monkeypatch, has_timeout, depth, expected_statuses
+):
+    """No batch has been answered, so the backlog seems endless. The header is that of the Python clients."""
+    monkeypatch.setattr(batch_backlog, "_MIN_MEASURED_SECONDS", 0)
+    head = NodePool("http://127.0.0.1:1", "token").nodes[0].encode_request(create_text_request("a", None, {}))
+    (timeout_line,) = re.findall(rb"fedrouter-timeout-ms: 10000\r\n", head)
+
+    async def send_requests():
+        send_request = create_sender(router)
+        other_clients = [send_request(b"/v1/route/batch", queries=TEXTS[:50]) for _ in range(16)]
+        client = send_request(b"/v1/route/batch", depth, timeout_line * has_timeout, queries=TEXTS[:5])
+        while len(client.get_replies()) < depth:
+            await asyncio.sleep(0)
+        await asyncio.gather(*map(read_reply, other_clients))
+        return client.get_statuses()
+
+    assert asyncio.run(send_requests()) == expected_statuses
 
 
 def test_equal_batches_end_in_order_and_a_small_one_overtakes_them(router):

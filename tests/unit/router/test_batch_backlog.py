@@ -6,6 +6,7 @@ from unittest import mock
 
 import pytest
 
+from fedrouter.router.client.nodes import DEFAULT_TIMEOUT_SECONDS
 from fedrouter.router.serving import batch_backlog
 
 BATCH_SIZE, TICK_SECONDS = 100_000, 0.1
@@ -18,7 +19,7 @@ def simulate_worker(monkeypatch, arrival_counts, ticks_per_batch):
     latencies, refused_count = [], 0
     for tick, arrival_count in enumerate(arrival_counts, 1):
         for _ in range(arrival_count):
-            if backlog.is_full():
+            if backlog.is_full(DEFAULT_TIMEOUT_SECONDS):
                 refused_count += 1
             else:
                 queue.append((task := mock.Mock(["add_done_callback"]), clock.seconds))

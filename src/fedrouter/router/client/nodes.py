@@ -12,7 +12,7 @@ from fedrouter.errors import InvalidInputError, check_type
 from fedrouter.formats.files import PathLike
 from fedrouter.http.transport import is_loopback_host
 from fedrouter.router.client.wire import Request
-from fedrouter.router.messages import PREPARED_VERSION_HEADER
+from fedrouter.router.messages import PREPARED_VERSION_HEADER, TIMEOUT_HEADER
 
 DEFAULT_TIMEOUT_SECONDS = 10.0
 DEFAULT_HEDGE_SECONDS = 0.02
@@ -32,7 +32,7 @@ _LATENCY_OFFSET_RATIO = 0.05
 
 
 class Node:
-    def __init__(self, url: str, token: str) -> None:
+    def __init__(self, url: str, token: str, timeout_seconds: float) -> None:
         try:
             parts = urlsplit(url)
             self.is_tls = parts.scheme == "https"
@@ -46,7 +46,8 @@ class Node:
             raise InvalidInputError(f"url={url} is not on loopback, so it must use https")
         self.url = url
         self._path = parts.path.rstrip("/").encode()
-        self._headers = self._fixed_headers = f"Host: {parts.netloc}\r\nAuthorization: Bearer {token}".encode()
+        headers = f"Host: {parts.netloc}\r\nAuthorization: Bearer {token}".encode()
+        self._headers = self._fixed_headers = b"%b\r\n%b: %d" % (headers, TIMEOUT_HEADER, 1000 * timeout_seconds)
         # The highest table version that the node serves or has prepared, as of its last reply.
         self.prepared_version = 0
         # 0 for a healthy node, and otherwise the monotonic time of the next probe.
@@ -113,9 +114,9 @@ class NodePool:
                 f"url_count={len(url_list)}, timeout_seconds={timeout_seconds} and hedge_seconds={hedge_seconds} "
                 "must all be positive"
             )
-        self.nodes: list[Node] = [Node(url, token.strip()) for url in url_list]
-        self._sorted_nodes = sorted(self.nodes, key=lambda node: (node.host, node.port))
         self.timeout_seconds, self.hedge_seconds = min(timeout_seconds, _MAX_SECONDS), min(hedge_seconds, _MAX_SECONDS)
+        self.nodes: list[Node] = [Node(url, token.strip(), self.timeout_seconds) for url in url_list]
+        self._sorted_nodes = sorted(self.nodes, key=lambda node: (node.host, node.port))
         # No call returns a lower table version than this, the highest that a call has returned.
         self.highest_version = 0
         # Every node that answers has prepared this version.

@@ -1,6 +1,7 @@
 """Decides which batches a worker refuses under overload. journal/lasting-overload.md explains the limits."""
 
 import asyncio
+import math
 import time
 
 from fedrouter.router.messages import MAX_WAITING_BATCH_SIZE
@@ -10,8 +11,10 @@ from fedrouter.router.messages import MAX_WAITING_BATCH_SIZE
 # unfinished.
 _MAX_PIPELINED_WAITING_SIZE = 2 << 20
 _MAX_BURST_SIZE = 32 << 20
-# A longer backlog would end after its callers' timeouts. An AsyncRouterClient aims at a third of its 10 s.
-_MAX_BACKLOG_SECONDS = 4.0
+# A batch is refused behind a backlog of this share of its caller's timeout. An AsyncRouterClient aims at a third.
+_MAX_TIMEOUT_SHARE = 0.4
+# That of a pipelined batch whose caller states none.
+_PIPELINED_TIMEOUT_SECONDS = 10.0
 # With fewer batches or a shorter wait, the rate of answers says too little about that time.
 _MIN_MEASURED_BATCH_COUNT, _MIN_MEASURED_SECONDS = 16, 1.0
 
@@ -25,19 +28,22 @@ class BatchBacklog:
         self._arrivals_by_task: dict[asyncio.Task[bytes], tuple[float, int]] = {}
         self._burst_size = self._answered_size = 0
 
-    def is_full(self) -> bool:
-        """Return whether to refuse any further batch."""
+    def is_full(self, timeout_seconds: float) -> bool:
+        """Return whether to refuse a new batch whose caller waits for `timeout_seconds`."""
         if (waiting_size := self._get_waiting_size()) > MAX_WAITING_BATCH_SIZE:
             return True
-        if len(self._sizes_by_task) < _MIN_MEASURED_BATCH_COUNT:
+        if len(self._sizes_by_task) < _MIN_MEASURED_BATCH_COUNT or timeout_seconds == math.inf:
             return False
         arrival_time, earlier_size = next(iter(self._arrivals_by_task.values()))
         seconds, answered_size = time.perf_counter() - arrival_time, self._answered_size - earlier_size
-        return seconds > _MIN_MEASURED_SECONDS and waiting_size > _MAX_BACKLOG_SECONDS * answered_size / seconds
+        max_seconds = _MAX_TIMEOUT_SHARE * timeout_seconds
+        return seconds > _MIN_MEASURED_SECONDS and waiting_size > max_seconds * answered_size / seconds
 
     def is_overloaded(self, size: int) -> bool:
         """Return whether to refuse a new batch of `size` if it is pipelined."""
-        return self._burst_size + size > _MAX_BURST_SIZE and self._get_waiting_size() > _MAX_PIPELINED_WAITING_SIZE
+        is_lasting = self._burst_size + size > _MAX_BURST_SIZE
+        has_backlog = is_lasting and self._get_waiting_size() > _MAX_PIPELINED_WAITING_SIZE
+        return has_backlog or self.is_full(_PIPELINED_TIMEOUT_SECONDS)
 
     def add_task(self, task: "asyncio.Task[bytes]", size: int) -> None:
         self._burst_size = size + (self._burst_size if self._sizes_by_task else 0)

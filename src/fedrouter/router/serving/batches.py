@@ -14,6 +14,7 @@ from fedrouter.http.server.connection import HttpConnection
 from fedrouter.http.server.messages import RequestHead, get_json_head
 from fedrouter.policy.decision import BatchDecision
 from fedrouter.router.engine import DecisionEngine
+from fedrouter.router.messages import parse_timeout_seconds
 from fedrouter.router.serving.batch_backlog import BatchBacklog
 from fedrouter.router.serving.batch_decoding import (
     decode_json_batch,
@@ -68,7 +69,7 @@ class BatchRouter:
         self._slice_count, self._credit_seconds = 0, 0.0
 
     def add_request(self, connection: HttpConnection, head: RequestHead, body: bytes | memoryview) -> None:
-        if self._backlog.is_full():
+        if self._backlog.is_full(parse_timeout_seconds(head.headers)):
             connection.send_reply(self._queue.refuse_requests(1))
             return
         is_overloaded = self._backlog.is_overloaded(len(body))
