@@ -21,7 +21,7 @@ Single runs with the same rate before and after an overload, of which none refus
 In the last run, seven seconds without a refusal came first, in which the median wait grew to 0.6 s. So the long limit had returned, and the later refusals were a new overload. Whether the worker or the machine had become slower was not isolated.
 With a simulated clock, random arrivals and pauses of up to 0.3 s, nothing was refused at up to 97% of the capacity, and 3% to 6% at 105%, with or without an earlier overload.
 
-An earlier attempt at the last run ended because three connections closed without a reply. That did not recur, and its cause is unknown.
+An earlier attempt at the last run ended because three connections closed without a reply. That did not recur. [The idle timeout](bug-idle-timeout-drops-a-request.md) can cause it.
 
 **Cost.** Near its capacity, a worker returns to the long limit more often.
 

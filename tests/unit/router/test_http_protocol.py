@@ -1,10 +1,14 @@
 """The HTTP state machine on a fake transport, so that tests control every read boundary and the clock."""
 
 import asyncio
+import atexit
 import itertools
 import re
+import select
+import socket
 
 import pytest
+import uvloop
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
@@ -13,6 +17,9 @@ from fedrouter.http.server import bodies
 from fedrouter.http.server.application import Endpoint, HttpLimits, ServerState
 from fedrouter.http.server.messages import encode_reply
 from fedrouter.http.server.protocol import HttpProtocol
+
+_EMPTY_SOCKET = socket.socket()
+atexit.register(_EMPTY_SOCKET.close)
 
 
 class EchoApplication:
@@ -111,6 +118,9 @@ class Client:
         self.output += content
         if self.max_output_size is not None and len(self.output) > self.max_output_size:
             self.protocol.pause_writing()
+
+    def get_extra_info(self, name):
+        return _EMPTY_SOCKET
 
     def get_protocol(self):
         return self.protocol
@@ -332,6 +342,28 @@ def test_idle_connection_is_closed_without_a_reply():
     assert not client.is_closed
     client.advance_clock(1)
     assert client.is_closed and client.get_statuses() == [200]
+
+
+@pytest.mark.parametrize("is_stopping", [False, True])
+def test_request_that_arrives_before_the_idle_check_is_answered(is_stopping):
+    """On a real socket, which the event loop has not read since the request arrived."""
+
+    async def fetch_replies(client_socket, server_socket):
+        loop, state, replies = asyncio.get_running_loop(), ServerState(EchoApplication(), HttpLimits()), []
+        transport, connection = await loop.connect_accepted_socket(lambda: HttpProtocol(state), server_socket)
+        for body in (b"first", b"second"):
+            client_socket.send(encode_request(body, b"/now"))
+            if replies:
+                assert select.select([server_socket], [], [], 60)[0]
+                state.seconds += state.limits.idle_timeout_seconds + 1
+                connection.close_if_idle() if is_stopping else connection.check_deadline()
+            replies.append((await loop.sock_recv(client_socket, 1000)).partition(b"\r\n\r\n")[2])
+        transport.close()
+        return replies
+
+    with socket.create_server(("127.0.0.1", 0)) as listener, socket.create_connection(listener.getsockname()) as client:
+        client.setblocking(False)
+        assert uvloop.run(fetch_replies(client, listener.accept()[0])) == [b"first", b"second"]
 
 
 def test_client_that_does_not_read_is_paused():

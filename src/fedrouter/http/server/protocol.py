@@ -5,9 +5,11 @@ cached by their exact bytes, so the repeated head of a keep-alive client is pars
 """
 
 import asyncio
+import fcntl
 import re
 import socket
 import struct
+import termios
 from collections import deque
 from collections.abc import Callable, Coroutine
 from typing import Any
@@ -192,7 +194,7 @@ class HttpProtocol(asyncio.Protocol):
 
     def close_if_idle(self) -> None:
         self._state.application.flush_replies()
-        if self._is_idle and not self._held_output:
+        if self._is_idle and not self._held_output and not self._has_unread_input():
             self._stop_input()
             self._transport.close()
 
@@ -204,6 +206,12 @@ class HttpProtocol(asyncio.Protocol):
     def abort(self) -> None:
         self._is_closing, self.write = True, _discard_output
         self._transport.abort()
+
+    def _has_unread_input(self) -> bool:
+        """A busy loop runs its timers before it reads a request that has arrived during the iteration."""
+        if self._transport.is_closing():
+            return False
+        return any(fcntl.ioctl(self._transport.get_extra_info("socket").fileno(), termios.FIONREAD, bytes(4)))
 
     def _consume_input(self, data: bytes) -> None:
         state = self._state
