@@ -110,7 +110,7 @@ def upload_summary(
 ) -> None:
     """Summarize the log and upload it to the open round. Running it again is safe."""
     from fedrouter.client.uploader import upload_log
-    from fedrouter.http.transport import CoordinatorConnection
+    from fedrouter.http.transport import MIN_CONTACT_TIMEOUT_SECONDS, CoordinatorConnection
 
     member = load_credentials(credentials)
     refresher, erasure_sender = client_blend.connect_nodes(
@@ -123,7 +123,8 @@ def upload_summary(
         with contextlib.suppress(FedRouterError, OSError):
             erasure_sender.send_erasures()
     has_blend = bool(refresher.list_node_directories() or refresher.send_blend or prices or cost_weight is not None)
-    with CoordinatorConnection(member, retry_seconds) as connection:
+    contact_timeout_seconds = max(retry_seconds, MIN_CONTACT_TIMEOUT_SECONDS)
+    with CoordinatorConnection(member, retry_seconds, contact_timeout_seconds=contact_timeout_seconds) as connection:
         result = upload_log(
             log,
             connection,
@@ -240,7 +241,7 @@ def run_client(
     )  # fmt: skip
 
     def request_stop(signal_number: int, frame: object) -> None:
-        # An upload in progress finishes first. A second signal ends the process at once, which is also safe.
+        # An upload in progress finishes first, if the coordinator answers. A second signal ends the process, safely.
         signal.signal(signal_number, signal.SIG_DFL)
         stop_event.set()
 

@@ -8,7 +8,7 @@ import collections
 import contextlib
 import functools
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 import msgspec
@@ -19,6 +19,7 @@ from fedrouter.cli.firm_blocks import report_silent_nodes
 from fedrouter.client.erasure.erase import (
     ErasureReport,
     Identifiers,
+    UnannouncedErasureError,
     erase_rows,
     find_unmatched_identifiers,
     list_text_entries,
@@ -103,6 +104,8 @@ class FirmErasure:
     cache_directory: Path | None = None
     dry_run: bool = False
     store_url: str | None = None
+    # Raised at the end, so that an absent coordinator keeps no copy from being erased.
+    _deferred_errors: list[UnannouncedErasureError] = field(default_factory=list)
 
     @functools.cached_property
     def _shared_store(self) -> FirmStore | None:
@@ -169,6 +172,8 @@ class FirmErasure:
             FeedbackStore(get_copy_directory(self.state_directory)).redact_records(entry)
             if self._shared_store and get_copy_directory(self.state_directory).exists():  # For unattributed rows.
                 fetch_grades(self._shared_store, self.state_directory)
+        if self._deferred_errors:
+            raise self._deferred_errors.pop()
         if not report.query_count and not entry.has_links() and copies in (None, CopyReport()):
             raise NotFoundError(
                 "no row of the ledger or record of a node has one of these identifiers; check their spelling and "
@@ -215,10 +220,15 @@ class FirmErasure:
     def _erase_ledger_rows(self, identifiers: Identifiers, entry: ErasureEntry) -> ErasureReport:
         if self.state_directory is None:
             return ErasureReport()
-        return erase_rows(
-            self.state_directory, identifiers, self.credentials, dry_run=self.dry_run,
-            cache_directory=self.cache_directory, links=entry, store_url=self.store_url,
-        )  # fmt: skip
+        self._deferred_errors.clear()
+        try:
+            return erase_rows(
+                self.state_directory, identifiers, self.credentials, dry_run=self.dry_run,
+                cache_directory=self.cache_directory, links=entry, store_url=self.store_url,
+            )  # fmt: skip
+        except UnannouncedErasureError as error:
+            self._deferred_errors.append(error)
+            return error.report
 
     def _erase_copies(
         self, identifiers: Identifiers, entry: ErasureEntry, report: ErasureReport, blend_paths: Sequence[Path],

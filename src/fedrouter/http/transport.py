@@ -8,6 +8,7 @@ keep a busy coordinator from ever catching up. See journal/coordinator-failover.
 
 import functools
 import ipaddress
+import math
 import queue
 import random
 import ssl
@@ -54,6 +55,12 @@ RETURN_INTERVAL_SECONDS = 60.0
 # A coordinator verifies and adopts this many bytes of changes well within DEFAULT_TIMEOUT_SECONDS.
 CHANGE_BATCH_SIZE = MAX_CHANGE_LOG_SIZE // 8
 
+# The least `contact_timeout_seconds` that allows several SYN packets and a handshake.
+MIN_CONTACT_TIMEOUT_SECONDS = 5.0
+
+# No request is abandoned sooner, so a coordinator that answers promptly still gets it.
+_MIN_ABANDON_SECONDS = 1.0
+_ABANDON_CHECK_SECONDS = 0.1
 _LOST_URLS_SUFFIX = ".urls.json"
 
 # By public key: the URL commands that this process has seen. They apply to all of its connections.
@@ -181,11 +188,20 @@ def decode_reply(response: httpx.Response, reply_type: type[ReplyT]) -> ReplyT:
 
 
 class _Attempts:
-    """The attempts of one request, at most one per URL at a time. A reply is (URL, final outcome)."""
+    """The attempts of one request, at most one per URL at a time. A reply is (URL, final outcome).
 
-    def __init__(self, send_attempt: _SendAttempt, is_ready: Callable[[str], bool] | None) -> None:
+    Each wait calls `check_abandoned` at intervals with the latest failure. Its exception ends the request.
+    """
+
+    def __init__(
+        self,
+        send_attempt: _SendAttempt,
+        is_ready: Callable[[str], bool] | None,
+        check_abandoned: Callable[[RetryLaterError], None] | None,
+    ) -> None:
         self._send_attempt = send_attempt
         self._is_ready = is_ready
+        self._check_abandoned = check_abandoned
         self._outcomes: queue.SimpleQueue[tuple[str, _Outcome]] = queue.SimpleQueue()
         self._pending_urls: set[str] = set()
         self._probe_times: dict[str, float] = {}
@@ -197,11 +213,13 @@ class _Attempts:
         if url in self._pending_urls:
             return None
         self._pending_urls.add(url)
-        if self._is_ready is None:
-            self._run_attempt(url)
-            return self._take_reply(None)
         self._schedule_probe(url, interval_seconds)
-        threading.Thread(target=self._run_attempt, args=(url,), daemon=True).start()
+        if self._is_ready is None and self._check_abandoned is None:
+            self._run_attempt(url)
+        else:
+            threading.Thread(target=self._run_attempt, args=(url,), daemon=True).start()
+        if self._is_ready is None:
+            return self._take_reply(None)
         while (reply := self._take_reply(self._get_probe_delay(url))) is None and url in self._pending_urls:
             if self._get_probe_delay(url) == 0:
                 if not self._is_ready(url) and self._get_probe_delay(url) == 0:
@@ -237,9 +255,22 @@ class _Attempts:
         self._receiving_url = url
         self._schedule_probe(url, SILENCE_TIMEOUT_SECONDS)
 
+    def _take_outcome(self, timeout_seconds: float | None) -> tuple[str, _Outcome]:
+        """Raise queue.Empty after `timeout_seconds`."""
+        if self._check_abandoned is None:
+            return self._outcomes.get(timeout=timeout_seconds)
+        deadline = time.monotonic() + (math.inf if timeout_seconds is None else timeout_seconds)
+        while True:
+            try:
+                return self._outcomes.get(timeout=min(max(deadline - time.monotonic(), 0), _ABANDON_CHECK_SECONDS))
+            except queue.Empty:
+                self._check_abandoned(self.failure)
+                if time.monotonic() >= deadline:
+                    raise
+
     def _take_reply(self, timeout_seconds: float | None) -> tuple[str, _Outcome] | None:
         try:
-            url, outcome = self._outcomes.get(timeout=timeout_seconds)
+            url, outcome = self._take_outcome(timeout_seconds)
         except queue.Empty:
             return None
         self._pending_urls.remove(url)
@@ -252,10 +283,23 @@ class _Attempts:
 
 
 class CoordinatorConnection:
-    """Sends idempotent requests to the first coordinator that answers, and stays with it for FAILBACK_SECONDS."""
+    """Sends idempotent requests to the first coordinator that answers, and stays with it for FAILBACK_SECONDS.
 
-    def __init__(self, credentials: Credentials, retry_seconds: float = DEFAULT_RETRY_SECONDS) -> None:
+    A request is abandoned, also during an attempt, if no coordinator has answered any within `contact_timeout_seconds`
+    of the first. Once `stop_event` is set, so is each slow request except a PUT.
+    """
+
+    def __init__(
+        self,
+        credentials: Credentials,
+        retry_seconds: float = DEFAULT_RETRY_SECONDS,
+        *,
+        contact_timeout_seconds: float = math.inf,
+        stop_event: threading.Event | None = None,
+    ) -> None:
         self.credentials = credentials
+        self._contact_timeout_seconds, self._stop_event = contact_timeout_seconds, stop_event
+        self._first_request_time = math.inf
         self._retry_seconds = retry_seconds
         self._clients: dict[str, httpx.Client] = {}
         self._urls: list[str] = []
@@ -329,6 +373,7 @@ class CoordinatorConnection:
                 ):
                     assert isinstance(response.stream, httpx.SyncByteStream)
                     if response.is_success:  # An error must not end an attempt that another coordinator answers.
+                        self._contact_timeout_seconds = math.inf
                         response.stream = _ObservedStream(response.stream, on_data)
                     response.read()
             except httpx.RequestError as error:
@@ -340,10 +385,23 @@ class CoordinatorConnection:
             refusal = decode_error_reply(response.status_code, response.content)
             return RetryLaterError(f"{url}: {refusal}") if is_proxy_outage(response.status_code, refusal) else refusal
 
-        urls = self._refresh_urls()
+        def create_error(failure: RetryLaterError) -> RetryLaterError:
+            return RetryLaterError(f"{method} {path.partition('?')[0]} failed: {failure}", failure.code)
+
+        def check_abandoned(failure: RetryLaterError) -> None:
+            is_stopped = self._stop_event is not None and self._stop_event.is_set() and method != "PUT"
+            is_absent = time.monotonic() >= self._first_request_time + self._contact_timeout_seconds
+            if (is_stopped or is_absent) and time.monotonic() >= start_time + _MIN_ABANDON_SECONDS:
+                raise create_error(failure) from None
+
+        urls, start_time = self._refresh_urls(), time.monotonic()
+        self._first_request_time = min(self._first_request_time, start_time)
         is_ready = self._record_silence if is_poll else self._is_ready
-        attempts = _Attempts(send_attempt, is_ready if len(urls) > 1 else None)
-        deadline = time.monotonic() + (self._retry_seconds if retry_seconds is None else retry_seconds)
+        may_abandon = self._stop_event is not None or self._contact_timeout_seconds < math.inf
+        attempts = _Attempts(
+            send_attempt, is_ready if len(urls) > 1 else None, check_abandoned if may_abandon else None
+        )
+        deadline = start_time + (self._retry_seconds if retry_seconds is None else retry_seconds)
         backoff_seconds = 0.05
         if time.monotonic() >= self._failback_time:
             self._current_url = urls[0]
@@ -357,8 +415,7 @@ class CoordinatorConnection:
                 is_expired = time.monotonic() + backoff_seconds > deadline
                 reply = attempts.wait_for_reply(None if is_expired else backoff_seconds * random.uniform(0.5, 1))
                 if reply is None and is_expired:
-                    failure = attempts.failure
-                    raise RetryLaterError(f"{method} {path.partition('?')[0]} failed: {failure}", failure.code)
+                    raise create_error(attempts.failure)
             if reply is not None:
                 if reply[0] != self._current_url:
                     self._failback_time = time.monotonic() + random.uniform(1, 2) * FAILBACK_SECONDS

@@ -1,7 +1,7 @@
 """Erasure on request, which only ever removes evidence from later uploads."""
 
 from collections.abc import Collection, Iterable, Mapping, Sequence
-from contextlib import suppress
+from contextlib import AbstractContextManager, nullcontext, suppress
 from pathlib import Path
 
 import msgspec
@@ -27,12 +27,12 @@ from fedrouter.client.ledger.state import (
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.upload.replay import list_lost_releases
 from fedrouter.client.upload.session import LedgerSession
-from fedrouter.errors import FedRouterError, InvalidInputError, LedgerError
+from fedrouter.errors import FedRouterError, InvalidInputError, LedgerError, RetryLaterError
 from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.erasure_log import ErasureEntry, ErasureLog, create_erasure_entry
 from fedrouter.formats.files import PathLike
 from fedrouter.formats.identifiers import Identifier, IdentifierKind, parse_identifier
-from fedrouter.http.transport import CoordinatorConnection
+from fedrouter.http.transport import MIN_CONTACT_TIMEOUT_SECONDS, CoordinatorConnection
 from fedrouter.numerics.arrays import Array
 
 Identifiers = Mapping[IdentifierKind, Sequence[str]]
@@ -61,6 +61,18 @@ class ErasureReport(msgspec.Struct, frozen=True, kw_only=True):
     retired_group_count: int = 0
     retired_cell_count: int = 0
     uploads: list[ReleaseRecord] = []
+
+
+class UnannouncedErasureError(RetryLaterError):
+    """The ledger has the erasure that `report` describes, but no coordinator has learned of it."""
+
+    def __init__(self, cause: RetryLaterError, report: ErasureReport) -> None:
+        super().__init__(
+            "the rows are erased, but the coordinator may still reuse the last upload; "
+            f"repeat this command or upload once it answers: {cause}",
+            cause.code,
+        )
+        self.report = report
 
 
 def describe_release(store: LedgerStore, release: Release) -> ReleaseRecord:
@@ -121,15 +133,15 @@ def erase_rows(
             "only cached vectors: "
             "exclude clients and matters in the log config, and omit --state-directory to erase only from nodes"
         )
-    with store.hold_lock():
+    with store.hold_lock(), _open_connection(credentials) as connection:
         cache_directories = sorted(list_cache_directories(store.directory) | {cache_directory or store.directory})
         records = LedgerRecords(store, cache_directories)
         ledger = records.ledger
         report = _describe_erasure(ledger, store, identifiers, records.find_queries(entry))
         if dry_run:
             return report
-        if credentials:
-            _refuse_backup(store, credentials)
+        if connection:
+            _refuse_backup(store, connection)
         if cache_directory:
             record_cache_directory(store.directory, cache_directory)
         if (entry := add_ledger_texts(entry, ledger)) in ledger.header.erasures:
@@ -137,12 +149,11 @@ def erase_rows(
         # Before any repeated request, so that the erasure holds even if the coordinator is down.
         store.erasure_log.apply_entry(entry, [records, CacheRecords(cache_directories)])
         record_log_texts(store)
-        if credentials:
-            with CoordinatorConnection(credentials) as connection:
-                session = LedgerSession(connection, store)
-                ledger.bind_identity(credentials.name, ledger.header.embedding_space or session.status.embedding_space)
-                session.check_ledger(ledger.header)
-                session.advance_ledger(ledger.header)
+        if connection:
+            try:
+                _announce_erasure(LedgerSession(connection, store), ledger)
+            except RetryLaterError as error:
+                raise UnannouncedErasureError(error, report) from error
     return report
 
 
@@ -159,10 +170,25 @@ def list_text_entries(state_directory: Path) -> list[ErasureEntry]:
     return [entry for entry in ErasureLog(state_directory).read_entries() if entry.texts and not entry.has_records()]
 
 
-def _refuse_backup(store: LedgerStore, credentials: Credentials) -> None:
+def _open_connection(credentials: Credentials | None) -> AbstractContextManager[CoordinatorConnection | None]:
+    """An erasure holds without the coordinator, so it waits only briefly for one."""
+    if credentials is None:
+        return nullcontext()
+    seconds = MIN_CONTACT_TIMEOUT_SECONDS
+    return CoordinatorConnection(credentials, seconds, contact_timeout_seconds=seconds)
+
+
+def _announce_erasure(session: LedgerSession, ledger: Ledger) -> None:
+    name = session.connection.credentials.name
+    ledger.bind_identity(name, ledger.header.embedding_space or session.status.embedding_space)
+    session.check_ledger(ledger.header)
+    session.advance_ledger(ledger.header)
+
+
+def _refuse_backup(store: LedgerStore, connection: CoordinatorConnection) -> None:
     """After an erasure, a backup could not repeat the uploads that it lacks, and only a reset would remain."""
     lost_uploads = []
-    with suppress(FedRouterError), CoordinatorConnection(credentials, 0) as connection:
+    with suppress(FedRouterError), connection.use_retry_time(0):
         session, directory = LedgerSession(connection, store), find_record_directory(store.directory)
         lost_uploads = [upload for upload, _ in list_lost_releases(session, store.load_header(), directory) if upload]
     if lost_uploads:

@@ -51,7 +51,9 @@ def join_rounds(
     failed_round_id, error_delay_seconds, retry_time = 0, poll_seconds, 0.0
     blend_version, blend_retry_time, refusal_deadline = None, math.inf, math.inf
     postponement_seconds = 0.0
-    with CoordinatorConnection(load_credentials(credentials_path), retry_seconds=0) as connection:
+    with CoordinatorConnection(
+        load_credentials(credentials_path), retry_seconds=0, stop_event=stop_event
+    ) as connection:
         while not stop_event.is_set():
             with suppress(InvalidInputError):  # The file may be incomplete while it is replaced.
                 connection.credentials = load_credentials(credentials_path)
