@@ -159,6 +159,8 @@ class MockUpstream:
         return [json.loads(body)["model"] for _, body in self.requests]
 
     async def handle_request(self, request):
+        if request.headers.get("upgrade") == "websocket":
+            return await self._handle_web_socket(request)
         body = await request.content.read()
         fields = json.loads(body)
         if "disable_fallbacks" in fields and not self.accepts_proxy_field:
@@ -171,6 +173,15 @@ class MockUpstream:
         except asyncio.CancelledError:
             self.cancelled_models.append(model)
             raise
+
+    async def _handle_web_socket(self, request):
+        """Each event counts as a request of the Responses API."""
+        await (socket := web.WebSocketResponse()).prepare(request)
+        async for message in socket:
+            self.requests.append((request.headers, message.data.encode()))
+            for event in create_responses_answer(message.json()["model"])[1]:
+                await socket.send_str(event.partition(b"data: ")[2].decode())
+        return socket
 
 
 @contextlib.contextmanager

@@ -27,6 +27,7 @@ from fedrouter.integrations.litellm_restrictions import (
     refuse_routing_headers,
     replace_proxy_function,
     wrap_pass_through,
+    wrap_web_sockets,
 )
 from fedrouter.integrations.rules.answers import EventKind
 from fedrouter.integrations.rules.apis import CHAT_API, COMPLETIONS_API, MESSAGES_API, RESPONSES_API, Api
@@ -175,6 +176,7 @@ def wrap_routers(plugin_type: type) -> None:
             _refuse_default_options(router.settings())
             _wrap_token_counts()
             wrap_pass_through()
+            wrap_web_sockets()
             router.select = _wrap_select(router.select)
             for name, api in _APIS_BY_METHOD.items():
                 setattr(router, name, _isolate_metadata(_wrap_method(router, getattr(router, name), api)))

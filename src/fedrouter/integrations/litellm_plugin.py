@@ -38,6 +38,7 @@ from fedrouter.integrations.litellm_restrictions import (
     may_substitute_model,
     read_call_keywords,
     refuse_head_parameters,
+    refuse_web_socket,
     remove_label_headers,
     remove_neutral_keywords,
     wrap_synchronous_calls,
@@ -202,6 +203,7 @@ class RoutingPlugin(CustomLogger):
         if not models and model not in self._model_groups:
             return healthy_deployments  # The next hook refuses the call if it has a restriction.
         with _convert_errors(model):
+            refuse_web_socket(fields)
             if is_selecting.get() and current_call.get() is None:
                 raise InvalidInputError("Router.select lacks the request, so its restrictions could not be applied")
             if any(has_options(deployment["litellm_params"]) for deployment in healthy_deployments):
@@ -243,6 +245,7 @@ class RoutingPlugin(CustomLogger):
         # A call that LiteLLM translates passes here again, possibly with another provider prefix.
         if pending is None or pending.has_failed or not is_same_model(pending.litellm_model, model):
             with _convert_errors(model):
+                refuse_web_socket(kwargs)
                 is_node_restricted = call.get("is_routed") and self._text_router.node.allowed_models is not None
                 is_undecided = call.get("is_routed") and model in self._models.values()
                 if has_restriction(options := _read_call_options(kwargs)) or is_node_restricted or is_undecided:

@@ -1,7 +1,9 @@
 """Where LiteLLM could lose a restriction: in its own keywords, a synchronous call or a pass-through path."""
 
+import contextlib
 import functools
 import importlib
+import json
 import sys
 from collections.abc import Callable, Mapping
 from typing import Any
@@ -25,6 +27,7 @@ from fedrouter.integrations.rules.restrictions import (
     remove_options,
 )
 
+_POLICY_VIOLATION_CODE = 1008
 # LiteLLM sends these to the provider.
 _HEADER_FIELDS = ("headers", "extra_headers")
 # LiteLLM consumes these, and each call that follows from one passes the plug-in's hooks.
@@ -135,10 +138,7 @@ def wrap_pass_through() -> None:
         body = keywords.get("custom_body") or ({} if is_multipart else await endpoints.read_request_body(request))
         try:
             refuse_misplaced_parameters([*request.headers, *request.query_params])
-            if has_options(body):
-                raise InvalidInputError(f'the object "{FIELD_NAME}" would reach the provider')
-            refuse_misplaced_restrictions(body if isinstance(body, Mapping) else {})
-            refuse_forwarded_options(body)
+            _refuse_forwarded_body(body)
         except InvalidInputError as error:
             message = f"a pass-through path takes no restriction or label: {error}"
             raise endpoints.ProxyException(message, "invalid_request_error", FIELD_NAME, 400) from None
@@ -146,6 +146,48 @@ def wrap_pass_through() -> None:
 
     vars(forward_checked_request)["refuses_restrictions"] = True
     replace_proxy_function(forward_request, forward_checked_request)
+
+
+def wrap_web_sockets() -> None:
+    """The proxy relays each event of a WebSocket to one provider, past all hooks."""
+    if "litellm.proxy.proxy_server" not in sys.modules:
+        return
+    sockets: Any = importlib.import_module("starlette.websockets")
+    if hasattr(receive_message := sockets.WebSocket.receive, "refuses_restrictions"):
+        return
+
+    @functools.wraps(receive_message)
+    async def receive_checked_message(socket: Any) -> Any:
+        message = await receive_message(socket)
+        try:
+            if content := message.get("text") or message.get("bytes"):
+                refuse_misplaced_parameters([*socket.headers, *socket.query_params])
+                with contextlib.suppress(ValueError):  # Audio is no JSON.
+                    _refuse_forwarded_body(json.loads(content))
+        except InvalidInputError as error:
+            cause = f"a WebSocket takes no restriction or label: {error}"
+            detail = {"type": "invalid_request_error", "code": error.code, "message": cause}
+            await socket.send_json({"type": "error", "status": 400, "error": detail})
+            await socket.close(_POLICY_VIOLATION_CODE)
+            raise sockets.WebSocketDisconnect(_POLICY_VIOLATION_CODE) from None
+        return message
+
+    vars(receive_checked_message)["refuses_restrictions"] = True
+    sockets.WebSocket.receive = receive_checked_message
+
+
+def refuse_web_socket(fields: Mapping[str, Any]) -> None:
+    """Call this for a routed call. One decision would serve all later events, whatever is blocked or spent by then."""
+    if "websocket" in fields:
+        raise InvalidInputError("a routed group takes no WebSocket, expected an HTTP request")
+
+
+def _refuse_forwarded_body(body: Any) -> None:
+    if isinstance(body, Mapping):
+        if has_options(body):
+            raise InvalidInputError(f'the object "{FIELD_NAME}" would reach the provider')
+        refuse_misplaced_restrictions(body)
+    refuse_forwarded_options(body)
 
 
 def _list_headers(fields: Mapping[str, Any]) -> list[Mapping[str, Any]]:

@@ -1,10 +1,12 @@
 """The plug-in in LiteLLM's real proxy. docs/litellm.md shows how to install it and set LITELLM_PROGRAM."""
 
+import asyncio
 import contextlib
 import json
 import os
 import threading
 
+import aiohttp
 import httpx
 import openai
 import pytest
@@ -260,6 +262,37 @@ def test_pass_through_path_refuses_restrictions_and_labels(proxy, upstream, path
     ):
         assert send_request(fields, headers) == 400
     assert upstream.requests == [] and send_request({}, {}) == 200
+
+
+@pytest.mark.parametrize(
+    ("group", "headers", "events", "expected_count"),
+    [
+        ("auto", {}, [{}], 0),
+        ("direct", {}, [{"fedrouter": {"allowed_models": ["a"]}}], 0),
+        ("direct", {}, [{}, {"metadata": {"fedrouter": {"client": "Acme"}}}], 1),
+        ("direct", {}, [{}, {"allowed_models": ["a"]}], 1),
+        ("direct", {"x-fedrouter-client": "Acme"}, [{}], 0),
+    ],
+)
+def test_web_socket_refuses_routed_groups_restrictions_and_labels(
+    proxy, upstream, group, headers, events, expected_count
+):
+    async def send_events():
+        """Return the type of the last reply to each event."""
+        async with (
+            aiohttp.ClientSession(headers=headers | {"authorization": f"Bearer {proxy.token}"}) as session,
+            session.ws_connect(f"{proxy.url}/v1/responses") as socket,
+        ):
+            types = []
+            for fields in events:
+                await socket.send_json({"type": "response.create", "model": group, "input": MARKER, **fields})
+                while (reply := await socket.receive_json(timeout=60))["type"] not in ("response.completed", "error"):
+                    pass
+                types.append(reply["type"])
+            return types
+
+    assert asyncio.run(send_events()) == [*["response.completed"] * expected_count, "error"]
+    assert len(upstream.requests) == expected_count
 
 
 @pytest.mark.parametrize("is_stream", [False, True])
