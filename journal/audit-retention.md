@@ -42,4 +42,4 @@ Earlier releases promised to keep records while they fit. Applying the default o
 retention replays without a coordinator, in the directory and in PostgreSQL. A longer run of those classes had 5-minute rounds, tiny tables and a retention of one day. It was stopped after 35 simulated
 days, because a round took 0.15 s or more. Every fifth day, the directory had the same 579 segments, 290 tables, 16 blends and 2,287,202 bytes, and all records replayed.
 
-What still grows: 21 bytes for each deleted stream, the label sets, and feedback unless `--feedback-retention-days` is set.
+What still grows: the label sets, and feedback unless `--feedback-retention-days` is set.

@@ -13,7 +13,7 @@ from fedrouter.errors import NotFoundError
 from fedrouter.firm_store import audit, files
 from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.router.audit.replay import replay_log
-from fedrouter.router.audit.segments import list_segments
+from fedrouter.router.audit.segments import delete_old_segments, list_rotated_streams, list_segments
 from fedrouter.router.engine import DecisionEngine
 from fedrouter.router.feedback.decision_ids import get_blend_prefix
 from fedrouter.router.feedback.recorder import FeedbackLog
@@ -269,7 +269,6 @@ def test_grade_by_short_id_lists_the_audit_directory_only_for_a_new_segment(open
     assert grade_decisions(node.decisions[-1:]) == ([node.decisions[-1].model], 1)
 
 
-@pytest.mark.xfail(strict=True, reason="Each deleted stream leaves its ID, so that a replay lists it as a gap")
 def test_expired_streams_leave_nothing_behind(open_node):
     node = open_node(1)
     node.run_round(0)
@@ -277,6 +276,18 @@ def test_expired_streams_leave_nothing_behind(open_node):
     node.advance_clock(100 * DAY_SECONDS)
     node.retention.delete_old_files()
     assert not any(path.stat().st_size for path in node.directory.glob("audit/*"))
+    assert [(gap.stream_id, gap.cause) for gap in node.replay_directory().gaps] == [("*", "rotated")]
+
+
+def test_list_of_rotated_streams_is_bounded_and_covers_every_stream(tmp_path, monkeypatch):
+    monkeypatch.setattr("fedrouter.router.audit.segments._MAX_ROTATED_STREAMS_SIZE", 100)
+    (tmp_path / "audit").mkdir()
+    stream_ids = [f"{index:020x}" for index in range(12)]
+    for count, stream_id in enumerate(stream_ids, 1):
+        (tmp_path / "audit" / f"{stream_id}-0-1.audit").write_bytes(b"records")
+        assert delete_old_segments(tmp_path, 0) == []
+        start = (count - 1) // 5 * 5
+        assert list_rotated_streams(tmp_path) == {*stream_ids[start:count], *"*"[:start]}
 
 
 @pytest.mark.replicated

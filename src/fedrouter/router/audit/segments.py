@@ -36,6 +36,10 @@ _HEADER = struct.Struct("<8sHHIQQQ64sH22x")
 _NAME_PATTERN = re.compile(r"([0-9a-f]{20})-([0-9]{1,20})-([0-9]{1,20})\.audit")
 # A stream ID on each line. The name ends with the format version.
 _ROTATED_STREAMS_FILE_NAME = "rotated-streams.1"
+_MAX_ROTATED_STREAMS_SIZE = 1 << 20
+# This empty file exists once a deleted stream is not in that list, and `UNLISTED_STREAMS_ID` then stands for them all.
+_UNLISTED_STREAMS_FILE_NAME = "unlisted-streams.1"
+UNLISTED_STREAMS_ID = "*"
 
 HEADER_SIZE = _HEADER.size
 # An open segment with this many bytes of records may end in up to as many zeros, which its writer overwrites.
@@ -170,30 +174,45 @@ def delete_old_segments(
         if not is_surplus and not is_expired(segment, write_times[segment] / 1e9):
             continue
         is_last = last_segments[segment.stream_id] == segment
-        if delete_expired_file(
-            segment.get_path(data_directory), partial(_record_deletion, data_directory, segment, is_last)
-        ):
+        record_deletion = partial(_record_deletion, data_directory, segment, is_last, is_surplus)
+        if delete_expired_file(segment.get_path(data_directory), record_deletion):
             total_size -= statuses.pop(segment).st_size
             delete_clock_offset(data_directory, segment.get_name())
     return [segment for segment in segments if segment in statuses]
 
 
 def list_rotated_streams(data_directory: Path) -> set[str]:
-    """Return the IDs of the streams whose last segment at the time was deleted."""
-    try:
+    """Return the IDs of the streams whose last segment at the time was deleted, or `UNLISTED_STREAMS_ID` for some."""
+    stream_ids = set[str]()
+    with contextlib.suppress(FileNotFoundError):
         content = (data_directory / "audit" / _ROTATED_STREAMS_FILE_NAME).read_bytes()
-    except FileNotFoundError:
-        return set()
-    return {stream_id.decode() for stream_id in re.findall(rb"[0-9a-f]{20}", content)}
+        stream_ids = {stream_id.decode() for stream_id in re.findall(rb"[0-9a-f]{20}", content)}
+    # In this order, because the list is emptied after this file is created.
+    if (data_directory / "audit" / _UNLISTED_STREAMS_FILE_NAME).exists():
+        stream_ids.add(UNLISTED_STREAMS_ID)
+    return stream_ids
 
 
-def _record_deletion(data_directory: Path, segment: Segment, is_last: bool, status: os.stat_result) -> bool:
-    """Return whether `segment` may go. A replay needs a record of each stream that is deleted whole."""
+def _record_deletion(
+    data_directory: Path, segment: Segment, is_last: bool, is_surplus: bool, status: os.stat_result
+) -> bool:
+    """Return whether `segment` may go. A replay needs a record of each stream that is deleted whole.
+
+    Only a stream that the size limit deletes is listed, and only until the list is full.
+    """
     if not is_last:
         return True
-    with contextlib.suppress(OSError), open_private_file(data_directory / "audit" / _ROTATED_STREAMS_FILE_NAME) as file:
-        # The leading line feed ends a line that a crash has cut short.
-        append_content(file, file.seek(0, os.SEEK_END), f"\n{segment.stream_id}".encode())
-        sync_directory(data_directory / "audit")
+    directory = data_directory / "audit"
+    with contextlib.suppress(OSError), open_private_file(directory / _ROTATED_STREAMS_FILE_NAME) as file:
+        is_full = file.seek(0, os.SEEK_END) >= _MAX_ROTATED_STREAMS_SIZE
+        if is_full or not is_surplus:
+            open_private_file(directory / _UNLISTED_STREAMS_FILE_NAME).close()
+            sync_directory(directory)
+        if is_full:
+            file.truncate(0)
+        if is_surplus:
+            # The leading line feed ends a line that a crash has cut short.
+            append_content(file, file.seek(0, os.SEEK_END), f"\n{segment.stream_id}".encode())
+            sync_directory(directory)
         return True
     return False
