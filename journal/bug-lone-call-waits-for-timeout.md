@@ -20,3 +20,20 @@ for a real failure (`test_tool_exchange_keeps_its_model_when_every_model_is_skip
 
 **A tool exchange.** With `timeout_seconds = 15` and a hanging provider, a lone tool result was answered by the next model after 15.0 s, and after 2.2 s beside three other requests. The first case stays, since an
 earlier hedge is the fault above. A caller's own timeout must therefore be longer than `timeout_seconds`.
+
+## A lost machine, and what remains
+
+A provider's machine or a link that is lost after the request has arrived sends nothing more, and the call waited for its timeout. Someone knows the difference from a slow answer: the provider's kernel, which answers TCP keep-alive probes however long
+the model takes. The gateway's connections now send them, and fail after 60 s of unanswered ones (`test_call_fails_if_its_server_is_lost_but_not_if_it_is_slow`). That costs four system calls per new connection, and an answer that a partition of over 40 s would have spared.
+`TCP_USER_TIMEOUT` would also cover an unacknowledged request, but it ends the call to a busy server that has not yet read a large body. The plug-in's connections are LiteLLM's.
+
+The rest is argued as inherent. In both histories, a tool's result is the provider's only call, its server handles one request at a time, and its kernel acknowledges everything:
+
+| History | Until second 599 | Right answer |
+|---|---|---|
+| The model reasons, and answers at second 599 | No byte of a reply | Wait. Another model would break the promise about a tool's result, and both calls would be billed |
+| The server has deadlocked | No byte of a reply | Move the call early |
+
+A probe with a dummy prompt does not separate them: in the first it queues behind the call, and in the second it hangs. Only the firm knows how long its models may take, and states that as `timeout_seconds`, or LiteLLM's `timeout`.
+The plug-in cannot hedge, so there the same holds for every lone call: a cancellation would lose the slow answer. `test_slow_answers_move_no_tool_result` and `test_tool_result_leaves_a_hanging_model_at_its_timeout` check the safe side, and
+`test_lone_tool_result_leaves_a_hanging_model_before_its_timeout` is expected to fail.

@@ -2,9 +2,11 @@
 
 import asyncio
 import contextlib
+import ctypes
 import itertools
 import socket
 import ssl
+import struct
 from random import Random
 from types import SimpleNamespace
 from unittest import mock
@@ -210,3 +212,35 @@ def test_relay_gets_chunks_only_from_their_size_line(seed):
     read_offsets = {0, *random.sample(chunk_offsets, 50), *random.sample(range(len(body)), 60)}
     relay = SimpleNamespace(relay_chunks=relay_chunks, relay_part=lambda part: parts.append(part) or b"")
     assert asyncio.run(feed_reads()) == b"".join(contents) and relayed_chunks
+
+
+def drop_packets(server_socket):
+    """Attach a socket filter whose one instruction accepts 0 bytes of each packet."""
+    attach_filter_option, program = 26, ctypes.create_string_buffer(struct.pack("HBBI", 6, 0, 0, 0))
+    server_socket.setsockopt(socket.SOL_SOCKET, attach_filter_option, struct.pack("HP", 1, ctypes.addressof(program)))
+
+
+def test_call_fails_if_its_server_is_lost_but_not_if_it_is_slow(monkeypatch):
+    """The slow server replies only after the other call, which began later, has failed."""
+
+    async def handle_connection(reader, writer):
+        await reader.readuntil(b"\r\n\r\n")
+        writer.write(OK_REPLY[:-1])  # This also acknowledges the request.
+        writers.put_nowait(writer)
+
+    async def check():
+        async with await asyncio.start_server(handle_connection, "127.0.0.1", 0) as server:
+            client = HttpClient(URL(f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}/v1"), NO_TRUST_CONTEXT)
+            slow_call, slow_writer = asyncio.create_task(fetch_body(client, 60)), await writers.get()
+            lost_call, lost_writer = asyncio.create_task(fetch_body(client, 30)), await writers.get()
+            drop_packets(lost_writer.get_extra_info("socket"))
+            with pytest.raises(TransferError) as caught:
+                await lost_call
+            slow_writer.write(OK_REPLY[-1:])
+            assert not caught.value.is_timeout and await slow_call == b"ok"
+            slow_writer.close(), lost_writer.close(), await client.close()
+
+    options = {socket.TCP_KEEPIDLE: 1, socket.TCP_KEEPINTVL: 1, socket.TCP_KEEPCNT: 2}
+    monkeypatch.setattr("fedrouter.http.client.client._PROBE_OPTIONS", options)
+    writers = asyncio.Queue()
+    uvloop.run(check())

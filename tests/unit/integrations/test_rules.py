@@ -135,6 +135,13 @@ def test_lone_stalled_call_is_hedged_without_an_open_circuit(timeout_seconds, ex
     assert [call.needs_hedge((), timeout_seconds, expected_seconds + offset) for offset in (-1, 0)] == [False, True]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="until its timeout, a hang equals a slow answer")
+def test_lone_tool_result_leaves_a_hanging_model_before_its_timeout():
+    call = (detector := StallDetector()).start_call("a", True, 0)
+    call.is_held = True
+    assert detector.take_stalled_calls(599) == [call] and call.needs_hedge((), 600, 599)
+
+
 @pytest.mark.parametrize(
     ("own_limit", "pool_limit", "expected_limit"), [(9, 5, 5), (5, 9, 5), (None, 5, 5), (5, None, 5), (None,) * 3]
 )
