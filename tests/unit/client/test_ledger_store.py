@@ -10,6 +10,7 @@ import pytest
 from fedrouter import summarize_log
 from fedrouter.client.identity.row_identifier import find_text_queries
 from fedrouter.client.ledger import store as ledger_store
+from fedrouter.client.ledger.blocks import BlockLayout, StoredArrays
 from fedrouter.client.ledger.state import Ledger
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.logs import open_log
@@ -149,6 +150,12 @@ def test_ledger_of_format_version_5_keeps_its_hold_texts_and_erasure():
     assert [(hold.cause, hold.evaluation_count) for hold in ledger.header.holds] == [("departed_rows", 10)]
     assert find_text_queries(ledger, np.array([compute_text_digest("7")], np.uint64)).tolist() == [7]
     assert store.erasure_log.read_entries() == ledger.header.erasures == [create_erasure_entry({"client": ["Acme"]})]
+
+
+def test_ledger_with_the_rows_of_an_unreleased_build_is_refused():
+    layout, tails = BlockLayout(block_size=1 << 20, block_digests={}), {"rows": np.zeros(200 * 24, np.uint8)}
+    with pytest.raises(LedgerError, match="no release has written it"):
+        StoredArrays(layout, tails, None, None).read_array("rows", np.empty(0, "V28"))
 
 
 def test_ledger_of_format_version_4_keeps_its_groups():

@@ -9,14 +9,15 @@ from pathlib import Path
 import pytest
 
 from fedrouter.client.logs import open_log
+from fedrouter.errors import InvalidAuditLogError
 from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.federation import EmbeddingSpace
 from fedrouter.formats.identifiers import hash_identifier, list_untyped_digests, parse_labels
 from fedrouter.router.audit.explanation import explain_decision
 from fedrouter.router.audit.label_sets import list_stored_label_values, read_label_table
-from fedrouter.router.audit.reader import find_record
+from fedrouter.router.audit.reader import count_records, find_record, get_record_size
 from fedrouter.router.audit.replay import replay_log
-from fedrouter.router.audit.segments import list_segments
+from fedrouter.router.audit.segments import HEADER_SIZE, list_segments, read_header
 from fedrouter.router.erasure.log import open_erasure_log
 from fedrouter.router.feedback.index import FeedbackIndex, StoredEvaluation
 from fedrouter.router.feedback.recorder import FeedbackLog
@@ -36,6 +37,18 @@ CREDENTIALS = Credentials(role="node", name="node", token="", coordinator_urls=(
 
 def test_floor_opens():
     assert VersionFloor(DATA_DIRECTORY / "floor.json", PUBLIC_KEY).read_proof().version == 5
+
+
+def test_audit_log_with_the_records_of_an_unreleased_build_is_refused(tmp_path):
+    """Those lacked the 8 bytes of the text's digest."""
+    shutil.copytree(FIXTURE_DIRECTORY / "blended-0.4.0", directory := tmp_path / "data")
+    path = list_segments(directory)[0].get_path(directory)
+    with FileIO(path) as file:
+        size, content = get_record_size(read_header(file)), path.read_bytes()
+    records = [content[start : start + size - 8] for start in range(HEADER_SIZE, len(content), size)]
+    path.write_bytes(b"".join([content[:HEADER_SIZE], *records]))
+    with FileIO(path) as file, pytest.raises(InvalidAuditLogError, match="no release has written it"):
+        count_records(file, read_header(file))
 
 
 def test_block_list_opens(tmp_path):

@@ -8,6 +8,7 @@ import msgspec
 import numpy as np
 
 from fedrouter.client.ledger.state import concatenate_records, get_bytes
+from fedrouter.errors import LedgerError
 from fedrouter.numerics.arrays import Array
 
 ResultT = TypeVar("ResultT")
@@ -61,6 +62,11 @@ class StoredArrays:
         # Spare capacity occupies no memory, and spares a pass from copying the array.
         values = np.empty((count + count // 2, *template.shape[1:]), template.dtype)[:count]
         content = get_bytes(values)
+        if not 0 <= len(content) - len(tail) <= len(digests) * size:
+            raise LedgerError(
+                f"the ledger's array {name!r} has entries of another size than {_get_entry_size(template)} bytes, so "
+                "no release has written it; use the build that wrote it, or run `fedrouter client reset-ledger`"
+            )
         content[len(content) - len(tail) :] = tail
         blocks = content[: len(content) - len(tail)]
         _map_threads(lambda index: self._read_block(digests[index], blocks[index * size :][:size]), range(len(digests)))

@@ -63,6 +63,8 @@ def count_records(file: FileIO, header: SegmentHeader) -> int:
     is_growing = header.end_sequence == header.first_sequence and has_writer(file)
     end = size = os.fstat(file.fileno()).st_size - HEADER_SIZE
     record_size = get_record_size(header)
+    if header.format_version == 5 and header.state != SegmentState.OPEN:
+        _check_record_size(file, header, size, record_size)
     if header.state != SegmentState.OPEN or size < PREALLOCATION_SIZE:
         return size // record_size
     while end > 0:
@@ -74,6 +76,18 @@ def count_records(file: FileIO, header: SegmentHeader) -> int:
     count = min(-(-end // record_size), size // record_size)
     # A write proceeds in ascending order, so every record before the last is complete.
     return count - 1 if is_growing and count and not read_records(file, header, count - 1, 1)[1].any() else count
+
+
+def _check_record_size(file: FileIO, header: SegmentHeader, size: int, expected_size: int) -> None:
+    """The layout of version 5 changed before its release. A second record that starts elsewhere shows that."""
+    count = header.end_sequence - header.first_sequence
+    if count > 1 and size % count == 0 and (record_size := size // count) != expected_size:
+        sequence = os.pread(file.fileno(), 4, HEADER_SIZE + record_size + 4)
+        if sequence == ((header.first_sequence + 1) & 0xFFFFFFFF).to_bytes(4, "little"):
+            raise InvalidAuditLogError(
+                f"audit segment {file.name} has record_size={record_size}, expected {expected_size}, so no release has "
+                "written it; use the build that wrote it, or delete it"
+            )
 
 
 def read_records(file: FileIO, header: SegmentHeader, first_index: int, max_count: int) -> tuple[Array, Array]:
