@@ -273,6 +273,7 @@ def test_expired_streams_leave_nothing_behind(open_node):
     node = open_node(1)
     node.run_round(0)
     node.engine.close()
+    os.utime(list_segments(node.directory)[-1].get_path(node.directory), (node.time,) * 2)  # Closing has written it.
     node.advance_clock(100 * DAY_SECONDS)
     node.retention.delete_old_files()
     assert not any(path.stat().st_size for path in node.directory.glob("audit/*"))
