@@ -26,6 +26,7 @@ from fedrouter.integrations.litellm_restrictions import (
     read_call_keywords,
     refuse_routing_headers,
     replace_proxy_function,
+    wrap_file_uploads,
     wrap_pass_through,
     wrap_web_sockets,
 )
@@ -177,6 +178,8 @@ def wrap_routers(plugin_type: type) -> None:
             _wrap_token_counts()
             wrap_pass_through()
             wrap_web_sockets()
+            wrap_file_uploads(plugin_type)
+            _wrap_text_streams()
             router.select = _wrap_select(router.select)
             for name, api in _APIS_BY_METHOD.items():
                 setattr(router, name, _isolate_metadata(_wrap_method(router, getattr(router, name), api)))
@@ -431,13 +434,32 @@ class _StreamReader:
 def _is_bare_ending(stream: Any, chunk: Any) -> bool:
     """Return whether `chunk` ends an answer, although the provider's chat stream has had no `finish_reason`."""
     translated_source = getattr(getattr(stream, "_source_iterator", None), "litellm_custom_stream_wrapper", None)
-    if (source := getattr(stream, "_source_stream", translated_source)) is None or source.is_mock:
-        return False
-    if source.received_finish_reason or source.intermittent_finish_reason or source.received_any_finish_reason:
+    if not _lacks_finish_reason(source := getattr(stream, "_source_stream", translated_source)):
         return False
     if source is translated_source:
         return bool(chunk.type == "response.output_text.done" and not chunk.text)
     return any(choice.finish_reason and not choice.delta.content for choice in chunk.choices)
+
+
+@functools.cache
+def _wrap_text_streams() -> None:
+    """LiteLLM raises for a chat stream that ends without a `finish_reason`, but invents one for a text completion."""
+    stream_type: Any = litellm.utils.CustomStreamWrapper
+    is_cut_chat = stream_type._should_fail_on_clean_eof
+
+    @functools.wraps(is_cut_chat)
+    def is_cut_stream(stream: Any) -> bool:
+        is_routed_text = (call := current_call.get()) is not None and call.api is COMPLETIONS_API and call.attempts
+        return bool(is_cut_chat(stream) or (is_routed_text and _lacks_finish_reason(stream)))
+
+    stream_type._should_fail_on_clean_eof = is_cut_stream
+
+
+def _lacks_finish_reason(source: Any) -> bool:
+    """`source` is LiteLLM's reader of the provider's stream, or else False is returned."""
+    if getattr(source, "is_mock", True):
+        return False
+    return not (source.received_finish_reason or source.intermittent_finish_reason or source.received_any_finish_reason)
 
 
 class _ObservedStream:

@@ -37,6 +37,8 @@ from fedrouter.integrations.litellm_calls import (
 from fedrouter.integrations.litellm_restrictions import (
     may_substitute_model,
     read_call_keywords,
+    refuse_batch_options,
+    refuse_content_options,
     refuse_head_parameters,
     refuse_web_socket,
     remove_label_headers,
@@ -150,6 +152,9 @@ class RoutingPlugin(CustomLogger):
         litellm.logging_callback_manager.drop_callbacks([self])
         self._text_router.close()
 
+    def get_model_groups(self) -> frozenset[str]:
+        return frozenset(self._model_groups)
+
     async def record_feedback(self, decision_id: str, quality: float) -> FeedbackReceipt:
         """Record a grade with the cost and the token counts of the answer."""
         deadline = time.monotonic() + _USAGE_TIMEOUT_SECONDS
@@ -228,6 +233,9 @@ class RoutingPlugin(CustomLogger):
         """LiteLLM calls this for every asynchronous call of the process, right before it contacts the provider."""
         with _convert_errors(model := str(kwargs.get("model"))):
             refuse_head_parameters(kwargs)
+            refuse_content_options(kwargs)
+            if "file" in kwargs:
+                await asyncio.to_thread(refuse_batch_options, kwargs)
         kwargs = kwargs | remove_label_headers(kwargs)
         signals, router_call = _get_signals(kwargs), get_running_call()
         if not signals and router_call is not None:
@@ -351,6 +359,7 @@ class RoutingPlugin(CustomLogger):
         elif api.messages_field not in fields:
             raise InvalidInputError('the call has neither "messages" nor "input", so the table cannot route it')
         refuse_head_parameters(fields)
+        refuse_content_options(fields)
         await self._text_router.usage.wait_until_started()
         fields = remove_options(fields)
         routing = RoutedRequest(self._text_router, api, fields, narrow_models(options, models))

@@ -4,6 +4,7 @@ import contextlib
 import functools
 import importlib
 import json
+import os
 import sys
 from collections.abc import Callable, Mapping
 from typing import Any
@@ -28,6 +29,7 @@ from fedrouter.integrations.rules.restrictions import (
 )
 
 _POLICY_VIOLATION_CODE = 1008
+_CONTENT_FIELDS = ("messages", "input", "prompt", "system", "instructions", "tools")
 # LiteLLM sends these to the provider.
 _HEADER_FIELDS = ("headers", "extra_headers")
 # LiteLLM consumes these, and each call that follows from one passes the plug-in's hooks.
@@ -81,6 +83,29 @@ def refuse_head_parameters(fields: Mapping[str, Any]) -> None:
         refuse_routing_headers(headers)
 
 
+def refuse_content_options(fields: Mapping[str, Any]) -> None:
+    """Refuse routing parameters inside the messages or the tools, which the provider would get."""
+    refuse_forwarded_options([fields.get(name) for name in _CONTENT_FIELDS])
+
+
+def refuse_batch_options(fields: Mapping[str, Any]) -> None:
+    """A batch file goes to one provider, so none of its requests may need a decision. This reads the whole file."""
+    if fields.get("purpose") != "batch":
+        return
+    content = file[1] if isinstance(file := fields.get("file"), tuple) else file
+    with contextlib.ExitStack() as stack:
+        if isinstance(content, os.PathLike):
+            content = stack.enter_context(open(content, "rb"))
+        elif isinstance(content, bytes | str):
+            content = content.splitlines()
+        elif content is not None:
+            stack.callback(content.seek, content.tell())
+        for line in content or ():
+            with contextlib.suppress(ValueError, TypeError, KeyError):  # The provider refuses an invalid line.
+                _refuse_forwarded_body(request := json.loads(line))
+                _refuse_forwarded_body(request["body"])
+
+
 def refuse_routing_headers(headers: Mapping[str, Any]) -> None:
     refuse_misplaced_parameters(name for name in headers if str(name).lower() not in LABEL_HEADERS)
 
@@ -112,6 +137,9 @@ def wrap_synchronous_calls() -> None:
         if not is_async_call:
             try:
                 refuse_head_parameters(keywords)
+                refuse_content_options(keywords)
+                if not keywords.get("acreate_file"):  # The asynchronous hook has read that file.
+                    refuse_batch_options(keywords)
                 if not has_options(keywords):
                     refuse_misplaced_restrictions(keywords)
                 elif has_restriction(read_options(keywords)):
@@ -146,6 +174,27 @@ def wrap_pass_through() -> None:
 
     vars(forward_checked_request)["refuses_restrictions"] = True
     replace_proxy_function(forward_request, forward_checked_request)
+
+
+def wrap_file_uploads(plugin_type: Any) -> None:
+    """The proxy sends a group's file to its first deployment, and no hook learns the group."""
+    if "litellm.proxy.proxy_server" not in sys.modules:
+        return
+    endpoints: Any = importlib.import_module("litellm.proxy.openai_files_endpoints.files_endpoints")
+    if hasattr(route_file := endpoints.route_create_file, "refuses_restrictions"):
+        return
+
+    @functools.wraps(route_file)
+    async def route_checked_file(**keywords: Any) -> Any:
+        groups = {keywords["model"], keywords["router_model"], *keywords["target_model_names_list"]}
+        plugins = keywords["llm_router"].registry().plugins("routing") if keywords["purpose"] == "batch" else ()
+        if any(isinstance(plugin, plugin_type) and groups & plugin.get_model_groups() for plugin in plugins):
+            message = f"{InvalidInputError.code}: a routed group takes no batch file, expected single requests"
+            raise BadRequestError(message, str(keywords["model"]), FIELD_NAME)
+        return await route_file(**keywords)
+
+    vars(route_checked_file)["refuses_restrictions"] = True
+    replace_proxy_function(route_file, route_checked_file)
 
 
 def wrap_web_sockets() -> None:

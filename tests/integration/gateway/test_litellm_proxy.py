@@ -265,6 +265,19 @@ def test_pass_through_path_refuses_restrictions_and_labels(proxy, upstream, path
 
 
 @pytest.mark.parametrize(
+    ("group", "fields"),
+    [("auto", {}), ("direct", {"fedrouter": {"client": "Acme"}}), ("direct", {"allowed_models": ["a"]})],
+)
+def test_batch_file_refuses_routed_groups_restrictions_and_labels(proxy, upstream, group, fields):
+    request = {"method": "POST", "url": "/v1/chat/completions"}
+    body = {"model": group, "messages": MESSAGES}
+    lines = [request | {"custom_id": str(index), "body": body | fields if index else body} for index in range(2)]
+    content = "\n".join(map(json.dumps, lines)).encode()
+    with pytest.raises(openai.BadRequestError, match="invalid_input"):
+        proxy.client.files.create(file=("a.jsonl", content), purpose="batch", extra_body={"model": group})
+
+
+@pytest.mark.parametrize(
     ("group", "headers", "events", "expected_count"),
     [
         ("auto", {}, [{}], 0),

@@ -140,3 +140,12 @@ def test_synchronous_call_refuses_a_restriction_and_drops_labels(create_router, 
         call_model({"allowed_models": ["a"]})
     assert call_model({"client": "Acme"}).choices
     assert [b"Acme" in body for _, body in upstream.requests] == [False]
+
+
+@pytest.mark.parametrize("group", ["auto", "backup"])
+@pytest.mark.parametrize(("method_name", "field"), [("acompletion", "messages"), ("aresponses", "input")])
+def test_object_inside_a_message_is_refused(create_router, runner, upstream, group, method_name, field):
+    messages = [MESSAGES[0] | {"fedrouter": {"allowed_models": ["a"], "client": "Acme"}}]
+    with pytest.raises(litellm.BadRequestError, match="inside another field"):
+        runner.run(getattr(create_router()[0], method_name)(model=group, **{field: messages}))
+    assert upstream.requests == []

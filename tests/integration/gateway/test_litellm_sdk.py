@@ -925,6 +925,19 @@ def test_stream_that_ends_inside_its_content_raises(create_router, send_call, up
     assert send_call(create_router(provider=provider)[0], method, Exception, stream=True)[2].is_estimate
 
 
+@pytest.mark.parametrize("provider", ["openai", "hosted_vllm"])
+def test_text_completion_stream_raises_only_if_it_is_cut(create_router, send_call, upstream, services, provider):
+    def encode_text(text, finish_reason=None):
+        choice = {"index": 0, "text": text, "finish_reason": finish_reason}
+        return encode_chunk("mock", object="text_completion", choices=[choice])
+
+    router, model = create_router(provider=provider)[0], services.models[0]
+    upstream.handlers[model] = reply_with_events(encode_text("one"), encode_text(" two", "stop"), DONE_EVENT)
+    assert send_call(router, "atext_completion", prompt="Draft", stream=True)[1].model == model
+    upstream.handlers[model] = reply_with_events(encode_text("one"), encode_text(" two"))
+    assert send_call(router, "atext_completion", Exception, prompt="Draft", stream=True)[2].is_estimate
+
+
 @pytest.mark.parametrize("is_stream", [False, True])
 def test_calls_to_a_hanging_model_are_answered_before_their_timeout(
     create_router, runner, upstream, services, is_stream

@@ -151,10 +151,10 @@ class TableLoader:
             return True
         return False
 
-    def _is_blend_erased(self, digest: str) -> bool:
+    def _is_blend_erased(self, digest: str | None) -> bool:
         """An erasure empties the stored copy. A missing one may have been erased too."""
         with contextlib.suppress(OSError):
-            return bool(digest) and not _get_blend_path(self._settings.data_directory, digest).stat().st_size
+            return bool(digest and not _get_blend_path(self._settings.data_directory, digest).stat().st_size)
         return True
 
     def _find_stored_table(self, version: int, blend_prefix: bytes) -> RoutingTable | None:

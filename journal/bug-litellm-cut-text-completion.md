@@ -1,0 +1,13 @@
+# A cut stream of a text completion looked complete
+
+**Found by** an independent tester.
+
+**How it showed.** A provider ended its body after some text. Through the plug-in, the caller got `finish_reason="stop"` and no error.
+
+**Cause.** LiteLLM raises for a chat stream without a `finish_reason`, but invents one for a text completion.
+
+**Fix.** The plug-in extends LiteLLM's own check to routed text completions. Two attempts to read the provider's stream from outside failed, because two generators hide it.
+
+**Cost.** A server that ends a text completion with only `[DONE]` now gets an error, as LiteLLM's chat streams do.
+
+**Test.** `test_text_completion_stream_raises_only_if_it_is_cut`.
