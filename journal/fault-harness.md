@@ -455,3 +455,8 @@ and the test without a change allows a regret of 0.003.
 - The campaigns check leaks on totals. The search over all linear combinations has only the fixed schedules of
   `tests/faults/test_traced_uploads.py` under process faults.
 - That each region draws on 3 firms. A table does not show it, so only the builder's tests do.
+
+## Tables that arrive as patches
+
+The proxy first fetched a patch's parent from the coordinator, and recorded nothing if that had just died, although the node got the table. It now keeps the tables that it has relayed, and fetches only a parent that it has not seen.
+If that fails too, it drops the reply, so no patched table reaches a node without a record.

@@ -79,6 +79,7 @@ class RecordingProxy(ThreadedServer):
         self.faults = []
         self.before_reply = lambda path: None
         self.pending_upload_count = 0
+        self._table_paths = {}  # By the digest in the proof.
         self._writer, self._marker, self._lock = writer, marker.encode(), threading.Lock()
         self._client = httpx.Client(
             base_url=coordinator_url,
@@ -109,7 +110,8 @@ class RecordingProxy(ThreadedServer):
             with self._lock:
                 self.pending_upload_count -= 1
         elif response is not None and response.status_code == 200 and path == "/v1/tables/poll":
-            self._record_table(response, body, headers, times)
+            if not self._record_table(response, body, headers, times):
+                return None
         elif path.startswith(_POOL_CHANGE_PATHS) and (response is None or not response.is_client_error):
             self._record_pool_change(path, msgspec.json.decode(body), times)
         if response is not None and response.status_code == 500:
@@ -126,28 +128,30 @@ class RecordingProxy(ThreadedServer):
         self._writer.record_event(PoolChange(attribute=attribute, value=value, **times))
 
     def _record_table(self, response, poll_body, headers, times):
-        """Record the table that a poll returned. For a delta, that is the table which the coordinator holds."""
+        """Record the table that a poll returned. For a delta, that is the table which the coordinator holds.
+
+        Return False for a patch whose parent is out of reach. It must not arrive, because its table has no record.
+        """
         if isinstance(content := decode_poll_reply(response), PollReply):
-            if (delta := content.delta) is None:
-                return
-            try:
-                response = self._client.get(f"/v1/tables/{delta.proof.version}", headers=headers).raise_for_status()
-            except httpx.HTTPError:
-                return
-            if decode_table(content := response.content)[1] != delta.proof:
+            if (delta := content.delta) is None or not (content := self._fetch_table(delta.proof.version, headers)):
+                return True
+            if decode_table(content)[1] != delta.proof:
                 self._record_anomaly(f"the delta of table version={delta.proof.version} has another digest")
         elif isinstance(content, TablePatch):
             served = msgspec.json.decode(poll_body, type=TablePoll).served_table
-            try:
-                response = self._client.get(f"/v1/tables/{served.version}", headers=headers).raise_for_status()
-            except httpx.HTTPError:
-                return
-            parent, proof = decode_table(response.content)
-            if proof.digest != served.digest:  # The store was restored in between.
-                return
-            content = apply_patch(parent.arrays, content.content)
-        version, digest = decode_table(content)[1].version, self._writer.record_content(content)
-        self._writer.record_event(TableRead(version=version, digest=digest, **times))
+            path = self._table_paths.get(served.digest)
+            parent = path.read_bytes() if path else self._fetch_table(served.version, headers)
+            if not parent or decode_table(parent)[1].digest != served.digest:
+                return False
+            content = apply_patch(decode_table(parent)[0].arrays, content.content)
+        proof, digest = decode_table(content)[1], self._writer.record_content(content)
+        self._table_paths[proof.digest] = self._writer.directory / "contents" / digest
+        self._writer.record_event(TableRead(version=proof.version, digest=digest, **times))
+        return True
+
+    def _fetch_table(self, version, headers):
+        with contextlib.suppress(httpx.HTTPError):
+            return self._client.get(f"/v1/tables/{version}", headers=headers).raise_for_status().content
 
     def _record_upload(self, round_id, body, response, times):
         outcome = {}
