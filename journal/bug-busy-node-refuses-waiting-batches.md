@@ -9,6 +9,6 @@
 **Fix.** The caller knows. The Python clients state their timeout in `fedrouter-timeout-ms`, and a batch is refused behind 40% of that. Without the header, only a pipelined batch is refused for the backlog's duration.
 The limit of 32 MiB holds for all, as in 0.4.0.
 
-**Cost.** 29 bytes in each request of a Python client. A caller that times out without saying so can again build a backlog of 32 MiB.
+**Cost.** 29 bytes in each batch of a Python client. A first version sent them in every request, and a gateway, which takes blends, refuses unknown headers with that prefix. A caller that times out without saying so can again build a backlog of 32 MiB.
 
 **Test.** `test_batch_behind_a_long_backlog_waits_unless_it_is_pipelined_or_states_a_timeout`.

@@ -17,7 +17,7 @@ TokenCount = Annotated[int, msgspec.Meta(ge=0, le=MAX_INPUT_TOKENS)]
 
 # In a reply, the table version that the node has prepared. In a request, that which all of a client's nodes have.
 PREPARED_VERSION_HEADER = b"fedrouter-prepared-version"
-# In a request, how long the caller waits for the reply.
+# In a batch, how long the caller waits for the reply.
 TIMEOUT_HEADER = b"fedrouter-timeout-ms"
 # A worker refuses a batch if its unfinished ones, without the largest, exceed this size.
 MAX_WAITING_BATCH_SIZE = 32 << 20

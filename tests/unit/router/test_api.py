@@ -16,7 +16,7 @@ from fedrouter.errors import EmbeddingSpaceError
 from fedrouter.http.server.application import HttpLimits, ServerState
 from fedrouter.router.audit.reader import find_record
 from fedrouter.router.client.nodes import NodePool
-from fedrouter.router.client.wire import create_text_request
+from fedrouter.router.client.wire import create_text_batch_request
 from fedrouter.router.options import RouteOptions
 from fedrouter.router.serving import batch_backlog, batches
 from fedrouter.router.serving.api import RouterApi
@@ -147,7 +147,7 @@ def test_batch_behind_a_long_backlog_waits_unless_it_is_pipelined_or_states_a_ti
 ):
     """No batch has been answered, so the backlog seems endless. The header is that of the Python clients."""
     monkeypatch.setattr(batch_backlog, "_MIN_MEASURED_SECONDS", 0)
-    head = NodePool("http://127.0.0.1:1", "token").nodes[0].encode_request(create_text_request("a", None, {}))
+    head = NodePool("http://127.0.0.1:1", "token").nodes[0].encode_request(create_text_batch_request(["a"], None, {}))
     (timeout_line,) = re.findall(rb"fedrouter-timeout-ms: 10000\r\n", head)
 
     async def send_requests():

@@ -46,8 +46,8 @@ class Node:
             raise InvalidInputError(f"url={url} is not on loopback, so it must use https")
         self.url = url
         self._path = parts.path.rstrip("/").encode()
-        headers = f"Host: {parts.netloc}\r\nAuthorization: Bearer {token}".encode()
-        self._headers = self._fixed_headers = b"%b\r\n%b: %d" % (headers, TIMEOUT_HEADER, 1000 * timeout_seconds)
+        self._headers = self._fixed_headers = f"Host: {parts.netloc}\r\nAuthorization: Bearer {token}".encode()
+        self._timeout_line = b"\r\n%b: %d" % (TIMEOUT_HEADER, 1000 * timeout_seconds)
         # The highest table version that the node serves or has prepared, as of its last reply.
         self.prepared_version = 0
         # 0 for a healthy node, and otherwise the monotonic time of the next probe.
@@ -84,8 +84,9 @@ class Node:
         return turn_count > 0
 
     def encode_request(self, request: Request[Any]) -> bytes:
+        headers = self._headers + self._timeout_line if request.is_batch else self._headers
         return b"%b %b%b HTTP/1.1\r\n%b\r\nContent-Type: %b\r\nContent-Length: %d\r\n\r\n%b" % (
-            request.method, self._path, request.target, self._headers, request.content_type, len(request.body),
+            request.method, self._path, request.target, headers, request.content_type, len(request.body),
             request.body,
         )  # fmt: skip
 
