@@ -20,7 +20,8 @@ those steps can be held by a paused process too.
   whole machine from starting a takeover. A follower that resumes below the active version reloads the stored state.
 
 **Cost.** The node polls twice until one of the two processes ends. A process that is paused while it changes the block list or the erasure log still
-holds up other such changes. The follower therefore gives up on that lock after 0.5 s, and tries again later.
+holds up other such changes. The follower therefore gives up on that lock after 0.5 s, and tries again later. `router block` waited without a limit or a word, and now exits 75 after 30 s
+(`test_block_command_that_is_paused_under_its_lock_delays_no_table`). Breaking the lock would let the paused process overwrite the later change.
 
 **Tests.** `test_router_follows_new_tables_while_another_of_its_directory_is_paused`, `test_router_takes_a_retirement_while_the_follower_process_is_stopped`
 with SIGSTOP, and `test_follower_that_resumes_just_before_a_store_lowers_no_version` for both races.

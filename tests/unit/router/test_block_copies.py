@@ -143,6 +143,11 @@ def test_block_command_that_is_paused_under_its_lock_delays_no_table(publisher, 
             time.sleep(0.6)  # The follower now needs the lock.
             publisher.publish_table(6, models=("a", "b"))
             wait_until(lambda: router.table.version == 6, timeout_seconds=20)
+            with (
+                mock.patch.object(block_list, "_LOCK_TIMEOUT_SECONDS", 0.1),
+                pytest.raises(RetryLaterError, match="lock"),
+            ):
+                change_blocked_models(directory, ["b"])
         finally:
             resume_event.set()
         assert (future.result(), get_models(router)) == (["a"], {"b"})

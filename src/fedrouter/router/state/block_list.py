@@ -15,7 +15,7 @@ from pathlib import Path
 import msgspec
 
 from fedrouter.errors import RetryLaterError, convert_os_errors
-from fedrouter.formats.files import lock_directory, write_file_atomically
+from fedrouter.formats.files import write_file_atomically
 from fedrouter.formats.messages import Block, Blocks, change_blocks, get_blocked_models, merge_blocks
 from fedrouter.router.migration.block_list import BlockFileVersion1
 from fedrouter.router.settings import NodeSettings
@@ -26,6 +26,8 @@ from fedrouter.router.state.shared_state import BLOCK_CHANGE, FOLLOWER_LOCK_NAME
 from fedrouter.router.state.version_floor import open_floors
 
 _FILE_NAME = "blocked-models.json"
+# The holder may be paused, and the operator must learn that the block is not in force.
+_LOCK_TIMEOUT_SECONDS = 30.0
 _CHECK_INTERVAL_SECONDS = 0.1
 _BACKUP_TIMEOUT_SECONDS = 2.0
 
@@ -114,7 +116,7 @@ def change_blocked_models(
     """
     check_release(data_directory)
     path = data_directory / _FILE_NAME
-    with lock_directory(data_directory):
+    with lock_directory_briefly(data_directory, _LOCK_TIMEOUT_SECONDS):
         floor_path = find_floor_path(data_directory)
         paths = [path, floor_path.with_suffix(".blocked")] if floor_path else [path]
         blocks = merge_blocks(*(file.blocks for file in _read_files(paths) if file))

@@ -11,7 +11,7 @@ from pathlib import Path
 from fedrouter.errors import RetryLaterError
 from fedrouter.formats.files import inherit_owner
 
-_LOCK_ATTEMPT_COUNT, _LOCK_RETRY_SECONDS = 100, 0.005
+_LOCK_RETRY_SECONDS = 0.005
 
 
 def open_private_file(path: Path | str) -> FileIO:
@@ -52,11 +52,11 @@ def hold_lock(file: FileIO) -> Iterator[None]:
 
 
 @contextmanager
-def lock_directory_briefly(directory: Path) -> Iterator[None]:
-    """`lock_directory` for a follower, which must not wait for a paused process. Raise RetryLaterError instead."""
+def lock_directory_briefly(directory: Path, timeout_seconds: float = 0.5) -> Iterator[None]:
+    """`lock_directory` for a caller that must not wait for a paused process. Raise RetryLaterError instead."""
     descriptor = os.open(directory, os.O_RDONLY)
     try:
-        for _ in range(_LOCK_ATTEMPT_COUNT):
+        for _ in range(round(timeout_seconds / _LOCK_RETRY_SECONDS)):
             with suppress(BlockingIOError):
                 fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
                 break
