@@ -9,7 +9,7 @@
 | `--client X --html` named the other clients | The option filtered one section | That page has only the client's recipients and the gaps |
 | The holdout's cards showed three months under one month's heading | They had no dates | All trial cards state their days, and appear only if the trial reaches that month |
 | `--baseline-model` failed in a month without calls | Prices are stored with the first request | Such a month needs none |
-| Errors were JSON | They used the API's format | Errors of a build are plain text. 401 and the refusal of a third concurrent build are still JSON |
+| Errors were JSON | They used the API's format | They are plain text |
 | Amounts were off a phone's screen, and a long label widened the page | All columns stayed, and a summary did not wrap | A narrow screen keeps the labels and the amounts |
 | A label of 129 characters got a regular expression as its error | The validator's message passed through | The message and the docs state the limit |
 

@@ -119,6 +119,7 @@ def test_partner_opens_the_page_with_a_key(services, start_gateway, upstream):
         assert get_status(lawyer_key) == get_status("wrong") == 401 and get_status(partner_key, month="<b>") == 400
         assert get_status(partner_key, month="0001-01") == 400
         assert gateway.http.get("/report?month=May").text.startswith("The report is not available: month='May'")
+        assert httpx.get(f"{gateway.url}/report", trust_env=False).text.startswith("The report is not available: the")
         gateway.client.api_key = lawyer_key
         for client, quality in ((MARKUP_CLIENT, 0.1), ("Beta", 0.4)):
             decision_id = create_completion(gateway, routing={"client": client}).fedrouter["decision_id"]

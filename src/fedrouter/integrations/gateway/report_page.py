@@ -5,7 +5,7 @@ import time
 from collections.abc import Callable
 from urllib.parse import parse_qs
 
-from fedrouter.errors import AuthenticationError, AuthorizationError, RetryLaterError
+from fedrouter.errors import AuthenticationError, AuthorizationError
 from fedrouter.formats.usage import get_month
 from fedrouter.http.server.connection import HttpConnection
 from fedrouter.http.server.messages import HttpError, RequestHead, encode_reply
@@ -33,9 +33,12 @@ class ReportPage:
             self._access.get_grant(self._access.find_digest(head, accepts_password=True), "reporter")
         except (AuthenticationError, AuthorizationError):  # After a 403, a browser would keep sending the same key.
             message = "the report needs a key with role=reporter as the password, or as a bearer token"
-            raise HttpError(401, AuthenticationError.code, message, _CHALLENGE_LINE) from None
+            return connection.send_reply(
+                _encode_error(HttpError(401, AuthenticationError.code, message, _CHALLENGE_LINE))
+            )
         if len(self._builds) >= _MAX_BUILD_COUNT:
-            raise RetryLaterError("the worker is building other reports", "overloaded")
+            error = HttpError(503, "overloaded", "the worker is building other reports", b"retry-after: 1\r\n")
+            return connection.send_reply(_encode_error(error))
         fields = {name: values[-1] for name, values in parse_qs(head.query.decode("latin-1")).items()}
         month, client = fields.get("month") or get_month(time.time()), fields.get("client", "").strip()[:128] or None
         node, baseline_model = self._node, self._get_baseline_model()
@@ -50,7 +53,12 @@ async def _encode_page(build: "asyncio.Future[str]") -> bytes:
     """The process outlives a caller that leaves, so its build must keep counting."""
     try:
         page = await asyncio.shield(build)
-    except HttpError as error:  # A person reads this.
-        content = f"The report is not available: {error}\n".encode()
-        return encode_reply(error.http_status, content, b"text/plain; charset=utf-8", error.headers + _HEADER_LINES)
+    except HttpError as error:
+        return _encode_error(error)
     return encode_reply(200, page.encode(), b"text/html; charset=utf-8", _HEADER_LINES)
+
+
+def _encode_error(error: HttpError) -> bytes:
+    """A person reads this."""
+    content = f"The report is not available: {error}\n".encode()
+    return encode_reply(error.http_status, content, b"text/plain; charset=utf-8", error.headers + _HEADER_LINES)
