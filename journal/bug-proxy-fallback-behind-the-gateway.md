@@ -10,6 +10,8 @@
 
 That left a worker's calls before its first reply. Until an upstream has answered, every call therefore has the field. After a 400 or 422 that does not come from LiteLLM, the call is repeated without it.
 At first only restricted calls had it, but the recipient of an unrestricted one must be recorded too. An upstream that answers an unknown field with another status would never be identified, so `unsupported = ["disable_fallbacks"]` states that it is no proxy.
+A tester then found that a proxy's stream lacks the header if it starts with a keep-alive, which passed for "no proxy", also for restricted calls. Only a whole reply, or an answer after the field's refusal, now shows that
+(`test_stream_without_the_proxys_header_does_not_end_the_proxy_field`).
 
 | Other option | Why not |
 |---|---|

@@ -335,3 +335,12 @@ def test_first_call_differs_from_its_repeat_only_by_the_proxy_field(start_gatewa
             assert gateway.http.post(f"/v1{api.path}", json=body | {"fedrouter": {"client": "Acme"}}).status_code == 500
     first_bodies = [body.replace(b',"disable_fallbacks":true', b"", 1) for _, body in upstream.refused_requests]
     assert first_bodies == [body for _, body in upstream.requests] and len(first_bodies) == len(cases)
+
+
+def test_stream_without_the_proxys_header_does_not_end_the_proxy_field(start_gateway, services, upstream):
+    """A LiteLLM proxy omits its headers from a stream that starts with a keep-alive."""
+    upstream.accepts_proxy_field = True
+    with start_gateway({services.models[0]: {"base_url": upstream.url}}) as gateway:
+        for is_stream in (True, True, False, True):
+            assert list(create_completion(gateway, stream=is_stream))
+    assert [b"disable_fallbacks" in body for _, body in upstream.requests] == [True, True, True, False]

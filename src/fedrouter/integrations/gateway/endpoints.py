@@ -90,11 +90,14 @@ class Upstream(ModelEndpoint):
         """Return whether `disable_fallbacks` may have caused an error. Not every provider names an unknown field."""
         return status in (400, 422) and self._base_url not in _litellm_urls and b"litellm" not in body.lower()
 
-    def record_head(self, status: int, headers: Container[bytes]) -> None:
-        """A fallback of a LiteLLM proxy would be in no record, and could reach a provider that is not allowed."""
+    def record_head(self, status: int, headers: Container[bytes], may_lack_header: bool) -> None:
+        """A fallback of a LiteLLM proxy would be in no record, and could reach a provider that is not allowed.
+
+        `may_lack_header` holds for a stream that accepts the proxy's field: one that starts with a keep-alive has none.
+        """
         if b"x-litellm-version" in headers:
             _litellm_urls.add(self._base_url)
-        elif status == 200:
+        elif status == 200 and not may_lack_header:
             _other_urls.add(self._base_url)
 
     def send_token_count(self, request: ModelRequest) -> HttpReply:

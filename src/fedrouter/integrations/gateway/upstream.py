@@ -208,7 +208,8 @@ class UpstreamCall:
         is_reduced = False
         while True:
             await self._reply.read_head()
-            self._upstream.record_head(self._reply.status, self._reply.headers)
+            may_lack_header = self._request.is_stream and self._assumes_proxy
+            self._upstream.record_head(self._reply.status, self._reply.headers, may_lack_header)
             self.answer.usage.is_proxy_cost = self._upstream.states_proxy_cost(self._request)
             if self._reply.status == 200:
                 break
