@@ -21,3 +21,6 @@ connections. No stack was recorded. We first blamed the dynamic loader's lock in
 library reads `/proc/self/maps`. Forking beside a thread that applies blends hung 1 of 150 children, in `Blend.digest`. Python 3.11's
 `cached_property` holds one lock per class. A worker reads a blend only if the prepared table is missing, so it can run for long before it
 hangs. That fits the campaign, but does not prove its cause. Every cached property that a node uses is now without a lock.
+
+Later work brought `functools.cached_property` back into four modules that a node runs, since nothing checked that rule. The linter now bans it, with exceptions for code that never runs in a forked worker.
+`test_fork_while_another_thread_computes_a_cached_property` reproduces the hang with an erasure's ID.

@@ -1,7 +1,7 @@
 """Firms whose bills differ from the list prices, on vectors or on legal text. It uses only the public API."""
 
 from dataclasses import dataclass
-from functools import cached_property, lru_cache
+from functools import cached_property, lru_cache  # noqa: TID251
 from typing import NamedTuple
 
 import numpy as np

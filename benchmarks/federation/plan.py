@@ -3,7 +3,7 @@
 import json
 import sys
 from dataclasses import asdict, dataclass
-from functools import cached_property
+from functools import cached_property  # noqa: TID251
 from pathlib import Path
 
 import msgspec

@@ -4,7 +4,7 @@ import time
 from collections.abc import Iterable
 from concurrent.futures import Executor
 from dataclasses import dataclass
-from functools import cached_property
+from functools import cached_property  # noqa: TID251
 from pathlib import Path
 
 from benchmarks.policy import cache

@@ -9,7 +9,7 @@ import subprocess
 import tempfile
 from concurrent.futures import Executor
 from dataclasses import dataclass, replace
-from functools import cached_property, partial
+from functools import cached_property, partial  # noqa: TID251
 from pathlib import Path
 
 import numpy as np

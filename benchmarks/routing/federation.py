@@ -42,7 +42,7 @@ class Federation:
         self.blend_path = directory / "benchmark.blend"
         self.get_table_data = functools.cache(self._load_table_data)
 
-    @functools.cached_property
+    @functools.cached_property  # noqa: TID251
     def embedder(self):
         return load_embedder(self.get_table_data(self.get_latest_version()).header.embedder)
 

@@ -10,7 +10,7 @@ import threading
 import time
 import zlib
 from dataclasses import dataclass, field
-from functools import cache, cached_property
+from functools import cache, cached_property  # noqa: TID251
 from pathlib import Path
 from typing import Literal
 

@@ -10,7 +10,7 @@ Any other column is left to PyArrow.
 import itertools
 import os
 from dataclasses import dataclass
-from functools import cached_property, lru_cache
+from functools import cached_property, lru_cache  # noqa: TID251
 from pathlib import Path
 from typing import Any
 

@@ -33,6 +33,7 @@ from fedrouter.firm_store.controls import NodeTimeoutError, wait_for_nodes
 from fedrouter.firm_store.core import STORE_FILE_NAME, FirmStore
 from fedrouter.firm_store.erasure_lease import hold_erasure_lease
 from fedrouter.firm_store.erasures import apply_stored_erasures, find_missing_ids, load_erasures, save_erasures
+from fedrouter.formats.caching import cached_property
 from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.erasure_log import (
     ErasableStore,
@@ -107,11 +108,11 @@ class FirmErasure:
     # Raised at the end, so that an absent coordinator keeps no copy from being erased.
     _deferred_errors: list[UnannouncedErasureError] = field(default_factory=list)
 
-    @functools.cached_property
+    @cached_property
     def _shared_store(self) -> FirmStore | None:
         return FirmStore(self.store_url, None, self.credentials) if self.store_url else None
 
-    @functools.cached_property
+    @cached_property
     def _firm_stores(self) -> list[FirmStore]:
         """Only a node creates its SQLite file, so that a command leaves none that the node's user cannot open."""
         if self._shared_store:

@@ -25,8 +25,8 @@ from fedrouter.embedders.words import (
     note_form,
 )
 from fedrouter.errors import InvalidInputError
+from fedrouter.formats.caching import cached_property
 from fedrouter.numerics.arrays import Array
-from fedrouter.numerics.caching import cached_property
 from fedrouter.numerics.compilation import is_compiling
 
 DEFAULT_ALLOWLIST_PATH = Path(__file__).parent / "allowlist" / "english.txt"

@@ -19,6 +19,7 @@ from typing import Literal, NamedTuple, Protocol, TypeVar, get_args
 import msgspec
 
 from fedrouter.errors import InvalidInputError
+from fedrouter.formats.caching import cached_property
 from fedrouter.formats.files import lock_directory, write_file_atomically
 from fedrouter.formats.identifiers import (
     DECISION_ID_PATTERN,
@@ -79,7 +80,7 @@ class ErasureEntry(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     packed_unlabeled_decisions: bytes = b""
     packed_texts: bytes = b""
 
-    @functools.cached_property
+    @cached_property
     def erasure_id(self) -> str:
         """An entry of an earlier format version, which lacks the later fields, keeps its ID."""
         content = [sorted(self.identifiers), sorted(self.decision_digests), sorted(self.text_digests)]
@@ -88,27 +89,27 @@ class ErasureEntry(msgspec.Struct, frozen=True, kw_only=True, dict=True):
         packed_sets = self.packed_decisions, self.packed_unlabeled_decisions, self.packed_texts
         return compute_digest(msgspec.json.encode([*fields, *map(compute_digest, packed_sets * any(packed_sets))]))[:32]
 
-    @functools.cached_property
+    @cached_property
     def decisions(self) -> DecisionSet:
         return merge_decisions(self._linked_decisions, self.decision_ids)
 
-    @functools.cached_property
+    @cached_property
     def _linked_decisions(self) -> DecisionSet:
         """These lack a decision that the user has named, but no store had."""
         decision_ids = list(self.decision_ids if self.decision_digests else ())
         is_linked = map(self.decision_digests.__contains__, hash_short_decision_ids(decision_ids))
         return merge_decisions(decode_decisions(self.packed_decisions), itertools.compress(decision_ids, is_linked))
 
-    @functools.cached_property
+    @cached_property
     def unlabeled_decisions(self) -> DecisionSet:
         return merge_decisions(decode_decisions(self.packed_unlabeled_decisions), self.decision_ids)
 
-    @functools.cached_property
+    @cached_property
     def digests_without_ids(self) -> frozenset[int]:
         decision_ids = filter(DECISION_ID_PATTERN.fullmatch, self.decision_ids if self.decision_digests else ())
         return self.decision_digests.difference(hash_short_decision_ids(decision_ids))
 
-    @functools.cached_property
+    @cached_property
     def texts(self) -> DigestSet:
         return merge_digests(decode_digests(self.packed_texts), self.text_fingerprints)
 
@@ -248,20 +249,20 @@ class ErasedSet:
         packed_sets = self.decisions.to_bytes(), self.text_fingerprints.to_bytes()
         return self._digests, self.untyped_digests, self.text_digests, self.text_keys, packed_sets
 
-    @functools.cached_property
+    @cached_property
     def decisions(self) -> DecisionSet:
         return merge_decisions(*(entry.decisions for entry in self._entries))
 
-    @functools.cached_property
+    @cached_property
     def text_fingerprints(self) -> DigestSet:
         return merge_digests(*(entry.texts for entry in self._entries))
 
-    @functools.cached_property
+    @cached_property
     def query_id_digests(self) -> DigestSet:
         """For stores that have only digests. This hashes every erased decision, which `has_query_id` avoids."""
         return merge_digests(self._digests["query_id"], hash_decisions(self.decisions.to_bytes()))
 
-    @functools.cached_property
+    @cached_property
     def all_digests(self) -> DigestSet:
         return merge_digests(self.query_id_digests, self.label_digests)
 

@@ -15,6 +15,7 @@ import msgspec
 import numpy as np
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 
+from fedrouter.formats.caching import cached_property
 from fedrouter.formats.erasure_log import ErasureEntry
 from fedrouter.formats.identifiers import DECISION_ID_PATTERN
 from fedrouter.formats.key_files import KEY_SIZE, compute_key_id
@@ -44,7 +45,7 @@ class KeyTree(msgspec.Struct, frozen=True, dict=True):
     def key_id(self) -> str:
         return compute_key_id(self.cipher_key).hex()
 
-    @functools.cached_property
+    @cached_property
     def find_label_seed(self) -> Callable[[int], bytes]:
         """Takes the digest of a client or matter."""
         return functools.lru_cache(16384)(lambda digest: self._find_seed(_format_label_path(digest)))
@@ -83,7 +84,7 @@ class KeyTree(msgspec.Struct, frozen=True, dict=True):
         self.blocks[parent] = block[:start] + ERASED_SEED + block[start + SEED_SIZE :]
         return block[start : start + SEED_SIZE]
 
-    @functools.cached_property
+    @cached_property
     def _find_block(self) -> Callable[[str], bytes]:
         return functools.lru_cache(4096)(self._derive_block)
 

@@ -5,6 +5,7 @@ import operator
 from collections.abc import Callable, Collection, Mapping
 
 from fedrouter.errors import InvalidInputError, NoEligibleModelError
+from fedrouter.formats.caching import cached_property
 from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.pricing import TokenUsage, compute_call_cost
 from fedrouter.integrations.rules.capabilities import ModelSettings, select_fitting_models, select_supporting_models
@@ -93,7 +94,7 @@ class ModelPool:
     def get_context_tokens(self, model: str) -> int:
         return self.models[model].context_tokens or _ASSUMED_CONTEXT_TOKENS
 
-    @functools.cached_property
+    @cached_property
     def mean_costs(self) -> dict[str, float]:
         """The table's expected cost of a typical request."""
         return {name: estimate.cost for name, estimate in self.table.estimate_models(None).items()}

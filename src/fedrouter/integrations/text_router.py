@@ -23,6 +23,7 @@ from fedrouter.errors import (
     NotFoundError,
     RetryLaterError,
 )
+from fedrouter.formats.caching import cached_property
 from fedrouter.formats.embedder import adds_default_allowlist
 from fedrouter.formats.identifiers import get_short_decision_id
 from fedrouter.formats.usage import UsageRecord
@@ -42,7 +43,6 @@ from fedrouter.integrations.shared_step import SharedStep
 from fedrouter.integrations.usage.answers import AnswerFinder
 from fedrouter.integrations.usage.costs import Tariff
 from fedrouter.integrations.usage.recorder import UsageRecorder
-from fedrouter.numerics.caching import cached_property
 from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.router.audit.reader import parse_decision_id
 from fedrouter.router.feedback.decryption import TokenDecryptor

@@ -12,10 +12,10 @@ import msgspec
 
 from fedrouter.errors import InvalidInputError, check_type
 from fedrouter.firm_store.core import FirmStore
+from fedrouter.formats.caching import cached_property
 from fedrouter.formats.credentials import Credentials, load_credentials
 from fedrouter.formats.federation import ModelSpec, Name, parse_model_pool
 from fedrouter.formats.files import BLEND_FILE_NAME
-from fedrouter.numerics.caching import cached_property
 
 
 class RateWithFeedback(float):

@@ -1,7 +1,7 @@
 """Relates a firm's calls to the faults that were in force."""
 
 from collections import Counter
-from functools import cached_property
+from functools import cached_property  # noqa: TID251
 
 from tests.faults.firm.history import (
     STORE_ROLE,

@@ -147,7 +147,8 @@ def test_batch_behind_a_long_backlog_waits_unless_it_is_pipelined_or_states_a_ti
 ):
     """No batch has been answered, so the backlog seems endless. The header is that of the Python clients."""
     monkeypatch.setattr(batch_backlog, "_MIN_MEASURED_SECONDS", 0)
-    head = NodePool("http://127.0.0.1:1", "token").nodes[0].encode_request(create_text_batch_request(["a"], None, {}))
+    request = create_text_batch_request(["a"], None, None, {})
+    head = NodePool("http://127.0.0.1:1", "token").nodes[0].encode_request(request)
     (timeout_line,) = re.findall(rb"fedrouter-timeout-ms: 10000\r\n", head)
 
     async def send_requests():

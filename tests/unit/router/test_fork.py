@@ -6,6 +6,7 @@ import threading
 import pytest
 from numba.core.compiler_lock import global_compiler_lock
 
+from fedrouter.formats import erasure_log
 from fedrouter.router.state import shared_state
 from tests.support.embedder import get_test_spec
 
@@ -70,3 +71,22 @@ def test_fork_while_another_thread_routes_text(publisher, open_router):
     stop_event.set()
     thread.join()
     assert exit_codes == [0] * 20
+
+
+@pytest.mark.filterwarnings("ignore:This process .* is multi-threaded")
+def test_fork_while_another_thread_computes_a_cached_property(monkeypatch):
+    def pause_and_hash(*arguments, compute_digest=erasure_log.compute_digest):
+        if not pause_event.is_set():
+            pause_event.set()
+            resume_event.wait(60)
+        return compute_digest(*arguments)
+
+    first, second = (erasure_log.create_erasure_entry({"client": [name]}) for name in "ab")
+    pause_event, resume_event = threading.Event(), threading.Event()
+    monkeypatch.setattr(erasure_log, "compute_digest", pause_and_hash)
+    (thread := threading.Thread(target=lambda: first.erasure_id)).start()
+    assert pause_event.wait(60)
+    exit_code = run_child(lambda: second.erasure_id)
+    resume_event.set()
+    thread.join()
+    assert exit_code == 0

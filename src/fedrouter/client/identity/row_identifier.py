@@ -6,7 +6,7 @@ journal/row-identity.md and journal/row-conservation.md.
 
 from collections.abc import Callable
 from concurrent.futures import Executor
-from functools import cached_property
+from functools import cached_property  # noqa: TID251
 from typing import NamedTuple
 
 import numpy as np

@@ -8,7 +8,7 @@ import os
 from collections import Counter
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from contextlib import nullcontext, suppress
-from functools import cache, cached_property, partial
+from functools import cache, cached_property, partial  # noqa: TID251
 from itertools import compress
 from pathlib import Path
 from typing import TypeVar

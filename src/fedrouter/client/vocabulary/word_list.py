@@ -17,8 +17,8 @@ from fedrouter.embedders.excerpts import restore_name_hashes
 from fedrouter.embedders.word_filter import DEFAULT_ALLOWLIST_PATH, WordFilter, fold_words, split_words
 from fedrouter.embedders.word_hashes import PADDING_SIZE
 from fedrouter.embedders.words import FIRST_FORM_COLUMN, Content, FilteredTexts, Occurrences, WordTable, remove_words
+from fedrouter.formats.caching import cached_property
 from fedrouter.numerics.arrays import Array
-from fedrouter.numerics.caching import cached_property
 from fedrouter.numerics.compilation import define_kernel
 from fedrouter.numerics.hashing import HASH_MULTIPLIER
 

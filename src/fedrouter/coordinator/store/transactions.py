@@ -4,7 +4,7 @@ import secrets
 from collections.abc import Callable
 from contextlib import ExitStack, nullcontext, suppress
 from dataclasses import dataclass
-from functools import cached_property
+from functools import cached_property  # noqa: TID251
 from typing import Any, Concatenate, Generic, ParamSpec, TypeVar
 
 import msgspec

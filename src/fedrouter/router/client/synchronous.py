@@ -15,8 +15,8 @@ from typing import Self, TypeVar, Unpack
 from numpy.typing import ArrayLike
 
 from fedrouter.errors import RetryLaterError, check_type
+from fedrouter.formats.caching import cached_property
 from fedrouter.formats.erasure_log import ErasureEntry
-from fedrouter.numerics.caching import cached_property
 from fedrouter.policy.decision import BatchDecision, Decision
 from fedrouter.router.client import wire
 from fedrouter.router.client.failover import Call

@@ -6,7 +6,6 @@ Both are overwritten in place, so a running writer keeps its offsets.
 import abc
 import contextlib
 import fcntl
-import functools
 import itertools
 import os
 from collections.abc import Callable, Iterable, Iterator
@@ -21,6 +20,7 @@ from numpy.typing import NDArray
 from fedrouter.embedders.text_encryption import DigestDecryptor, get_key_directory
 from fedrouter.firm_store import grades
 from fedrouter.firm_store.core import FirmStore
+from fedrouter.formats.caching import cached_property
 from fedrouter.formats.erasure_log import (
     ErasureEntry,
     RecordSelection,
@@ -84,15 +84,15 @@ class RecordChunk:
     redact_rows: Callable[[Array], None]  # Takes ascending indices.
     text_digests: NDArray[np.uint64]  # 0 for a record without one.
 
-    @functools.cached_property
+    @cached_property
     def decision_ids(self) -> list[str]:
         return self.list_decision_ids()
 
-    @functools.cached_property
+    @cached_property
     def id_digests(self) -> NDArray[np.uint64]:
         return np.fromiter(self.hash_decision_ids(self.decision_ids), np.uint64)
 
-    @functools.cached_property
+    @cached_property
     def embeddings(self) -> NDArray[np.float32]:
         return self.decode_embeddings()
 

@@ -11,11 +11,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedrouter.errors import FedRouterError, InvalidInputError, check_type
+from fedrouter.formats.caching import cached_property
 from fedrouter.formats.container import ContainerFormat
 from fedrouter.formats.federation import EmbeddingSpace, ModelName, ModelSpec
 from fedrouter.formats.files import PathLike, write_file_atomically
 from fedrouter.formats.signatures import compute_digest
-from fedrouter.numerics.caching import cached_property
 from fedrouter.policy.decision import check_parameters
 
 
