@@ -17,6 +17,7 @@ from typing import Any
 import litellm
 import msgspec
 from litellm.exceptions import APIConnectionError
+from litellm.litellm_core_utils.streaming_handler import CustomStreamWrapper
 from litellm.router_api import fallback_chain, fallbacks_disabled
 
 from fedrouter.errors import InvalidInputError
@@ -444,7 +445,7 @@ def _is_bare_ending(stream: Any, chunk: Any) -> bool:
 @functools.cache
 def _wrap_text_streams() -> None:
     """LiteLLM raises for a chat stream that ends without a `finish_reason`, but invents one for a text completion."""
-    stream_type: Any = litellm.utils.CustomStreamWrapper
+    stream_type: Any = CustomStreamWrapper
     is_cut_chat = stream_type._should_fail_on_clean_eof
 
     @functools.wraps(is_cut_chat)
