@@ -50,13 +50,13 @@ class MinorTopicClusterSet(clusters.ClusterSet):
             self._assign_outliers(embeddings[indices[outliers]] / FIXED_POINT_SCALE, query_indices[outliers])
         self.assigner, others = None, np.delete(np.arange(len(indices)), outliers)
         if len(others):
-            with mock.patch.object(clusters, "_find_merge_targets", self._find_merge_targets):
+            with mock.patch.object(clusters, "find_merge_targets", self.find_merge_targets):
                 super().assign_queries(embeddings, indices[others], query_indices[others], None)
         return None
 
     def save_clusters(self, *, enforce_floor: bool = False) -> None:
-        find_targets = clusters._find_merge_targets if self._variance is None else self._find_merge_targets
-        with mock.patch.object(clusters, "_find_merge_targets", find_targets):
+        find_targets = clusters.find_merge_targets if self._variance is None else self.find_merge_targets
+        with mock.patch.object(clusters, "find_merge_targets", find_targets):
             super().save_clusters(enforce_floor=enforce_floor)
 
     def _assign_outliers(self, points, query_indices) -> None:
@@ -75,10 +75,10 @@ class MinorTopicClusterSet(clusters.ClusterSet):
         self._commit_merge(sums[:count], masses[:count], np.arange(count))
         ledger = self._ledger
         clusters._set_cluster_ids(ledger.queries.values, query_indices, np.array(labels), ledger.cluster_indices.values)
-        targets = self._find_merge_targets(self._sums, self._masses, self._settings.max_centroid_count, 0)
+        targets = self.find_merge_targets(self._sums, self._masses, self._settings.max_centroid_count, 0)
         self._commit_merge(self._sums, self._masses, targets)
 
-    def _find_merge_targets(self, sums, masses, max_count: int, min_mass: float):
+    def find_merge_targets(self, sums, masses, max_count: int, min_mass: float):
         """Merge small clusters into one of the same topic, then large ones until `max_count` of them are left."""
         centers, masses = (sums / masses[:, None]).astype(np.float32), masses.copy()
         targets, active = np.arange(len(masses)), np.arange(len(masses))

@@ -94,7 +94,7 @@ class ClusterSet:
         enforce_floor |= settings.min_centroid_size > header.min_centroid_size
         min_mass = settings.min_centroid_size if enforce_floor else _MIN_LATER_MASS
         if len(self._masses):
-            targets = _find_merge_targets(self._sums, self._masses, settings.max_centroid_count, min_mass)
+            targets = find_merge_targets(self._sums, self._masses, settings.max_centroid_count, min_mass)
             self._commit_merge(self._sums, self._masses, targets)
         header.min_centroid_size = settings.min_centroid_size
         self._ledger.cluster_centers.replace(self._sums / self._masses[:, None])
@@ -129,11 +129,11 @@ class ClusterSet:
                 labels, distances, sums, masses = self._run_lloyd(embeddings, indices, centers)
                 centers = sums / masses[:, None]
         # A merged cluster takes the lowest index of its parts, so the earlier clusters stay in front.
-        targets = _find_merge_targets(sums, masses, target_count, min_mass)
+        targets = find_merge_targets(sums, masses, target_count, min_mass)
         centers = _sum_by_target(sums, targets) / _sum_by_target(masses, targets)[:, None]
         self._commit_merge(self._sums, self._masses, targets[:old_count])
         labels, _, sums, masses = self._run_lloyd(embeddings, indices, centers)
-        targets = _find_merge_targets(sums, masses, target_count, min_mass)
+        targets = find_merge_targets(sums, masses, target_count, min_mass)
         self._commit_merge(sums, masses, targets)
         self.assigner, self._ledger.header.cluster_mass_at_fit = None, float(total_mass)
         self._has_fitted = True
@@ -190,7 +190,7 @@ def _compute_merge_costs(centers: Array, masses: Array) -> Array:
     return costs
 
 
-def _find_merge_targets(sums: Array, masses: Array, max_count: int, min_mass: float) -> Array:
+def find_merge_targets(sums: Array, masses: Array, max_count: int, min_mass: float) -> Array:
     """Return each cluster's index, counted from 0, after the merges that the limits require."""
     centers, masses = (sums / masses[:, None]).astype(np.float32), masses.copy()
     squared_norms = compute_squared_norms(centers)

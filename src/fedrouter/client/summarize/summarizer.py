@@ -52,7 +52,14 @@ from fedrouter.client.ledger.retirement import (
     LogCoverage,
     count_absent_passes,
 )
-from fedrouter.client.ledger.state import EDITED_BIT, NO_INDEX, Ledger, WithholdReason, count_floor_members
+from fedrouter.client.ledger.state import (
+    EDITED_BIT,
+    NO_INDEX,
+    Ledger,
+    PartialLedgerError,
+    WithholdReason,
+    count_floor_members,
+)
 from fedrouter.client.ledger.steps import FirstLedger
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.ledger.token_sums import mark_shared_queries, round_shared_costs
@@ -67,6 +74,7 @@ from fedrouter.client.summarize.clusters import ClusterSet
 from fedrouter.client.summarize.ingestion import defer_full_collections, ingest_log
 from fedrouter.client.summarize.predictions import Predictor
 from fedrouter.client.summarize.release import sum_live_evidence
+from fedrouter.client.summarize.repetitive_clusters import merge_repetitive_clusters
 from fedrouter.client.summarize.segments import LogRead
 from fedrouter.client.summarize.space_change import follow_embedding_space, get_text_embedder
 from fedrouter.client.summarize.totals import (
@@ -340,6 +348,10 @@ def create_summary(
         )
         move_renamed_cells(ledger, sizes.evaluation_count)
         if hold_new_queries(ledger, sizes):
+            ingest_log(ledger, source, pool, settings, now_ms, predictor=predictor)
+        if merge_repetitive_clusters(ledger, settings):
+            if log_read and not log_read.is_complete:
+                raise PartialLedgerError("the first step of a log must be read again")
             ingest_log(ledger, source, pool, settings, now_ms, predictor=predictor)
         required_kinds = [kind for kind, is_required in exclusion_kinds.items() if is_required]
         ends_first_log = bool(log_read and log_read.is_complete and not sizes.evaluation_count)
