@@ -59,4 +59,8 @@ as before.
 
 **Test.** `test_many_copies_at_the_limit_of_the_signatures_fill_no_cell` in `tests/unit/client/test_near_copies.py`.
 
-**Open.** Of 200 copies at cosine 0.98, 198 are held, but all are in a centroid. At 0.99 no held one is. `test_vectors_of_held_near_copies_are_in_no_centroid` is an expected failure.
+**Held copies in centroids.** Of 200 copies at cosine 0.98, 198 were held, but all were in a centroid, where ten groups of them gave that query's vector almost without noise. An unreleased group in which most members are
+held now waits for the answer (`test_groups_of_held_near_copies_are_in_no_centroid_until_the_firm_answers`).
+
+**Open.** A held copy among mostly distinct queries stays in its group, which is frozen before the cells show the copy. Withholding every such group would drop 19 other queries for each held one, and the
+anisotropic world holds 9% of its rows. Cutting the groups again needs a second read and the whole ledger, in every round of such a log. Neither was built. `test_vectors_of_held_near_copies_are_in_no_centroid` is an expected failure.

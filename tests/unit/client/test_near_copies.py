@@ -108,11 +108,22 @@ def test_copies_at_cosine_0_99_without_query_id_do_not_outweigh_other_queries(sh
         resolve_holds(ledger, "rewritten")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="cells have a wider limit for copies than groups")
+def test_groups_of_held_near_copies_are_in_no_centroid_until_the_firm_answers():
+    rows, ledger = create_anonymous_rows(200, 0, models=["small"]), Ledger()
+    log = rows + embed_again(rows[[0] * 200], 0.98).replace_columns(model="large")
+    for _ in range(2):
+        summary = summarize_rows(log, ledger, max_centroid_count=1)
+        held_count = np.count_nonzero(ledger.evaluations.values["hold_id"])
+        assert 200 <= summary.sizes.sum() <= len(ledger.queries.values) - held_count < 210
+    resolve_holds(ledger, "new")
+    assert summarize_rows(log, ledger, max_centroid_count=1).sizes.sum() == ledger.queries.count
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a group is frozen before its members are held")
 def test_vectors_of_held_near_copies_are_in_no_centroid():
     rows, ledger = create_anonymous_rows(200, 0, models=["small"]), Ledger()
-    copies = embed_again(rows[[0] * 200], 0.98).replace_columns(model="large")
-    summary = summarize_rows(rows + copies, ledger, max_centroid_count=1)
+    log = rows + embed_again(rows[[0] * 50], 0.98).replace_columns(model="large")
+    summary = summarize_rows(log[np.random.default_rng(0).permutation(250)], ledger, max_centroid_count=1)
     held_count = np.count_nonzero(ledger.evaluations.values["hold_id"])
     assert summary.sizes.sum() <= len(ledger.queries.values) - held_count
 

@@ -13,7 +13,14 @@ from fedrouter.client.summarize import ingestion
 from fedrouter.errors import EmbeddingSpaceError, InvalidInputError, InvalidLogError, LedgerError
 from fedrouter.formats.federation import EmbeddingSpace, ModelSpec, PriceChange
 from fedrouter.formats.summary import Summary
-from tests.support.client_logs import MODELS, assert_same_content, create_rows, get_topic_centers, summarize_rows
+from tests.support.client_logs import (
+    MODELS,
+    assert_same_content,
+    create_rows,
+    get_topic_centers,
+    summarize_new_rows,
+    summarize_rows,
+)
 
 
 def add_noise(rows, standard_deviation, seed=1):
@@ -90,7 +97,10 @@ def test_query_id_reused_for_an_unrelated_query_is_a_new_query():
 def test_queries_with_a_large_shared_mean_stay_distinct():
     rows = create_rows(5000)
     shifted_rows = rows.replace_columns(embedding=rows.embedding + 2 * get_topic_centers(9)[8], query_id="")
-    assert summarize_rows(shifted_rows).sizes.sum() == 5000
+    summarize_rows(shifted_rows, ledger := Ledger())
+    assert np.count_nonzero(ledger.queries.values["group"] >= 0) == 5000
+    # Groups that mostly consist of held near copies wait for the answer.
+    assert summarize_new_rows(shifted_rows, ledger).sizes.sum() == 5000
 
 
 def test_variants_of_one_template_are_not_released_alone():

@@ -233,7 +233,18 @@ class LogCoverage:
         liveness = _classify_sums(groups, queries["group"], self.is_query_present, self._is_query_rotated, is_withheld)
         for flags in liveness:
             flags[: self._ledger.totals.settled_group_count] = False
+        liveness.is_live[self._find_copied_groups()] = False
         return liveness
+
+    def _find_copied_groups(self) -> NDArray[np.bool_]:
+        """Return the unreleased groups in which most members are held as near copies: the mean may be one query."""
+        ledger, groups = self._ledger, self._ledger.groups.values
+        if not (hold_ids := [hold.hold_id for hold in ledger.header.holds if hold.cause == "near_copies"]):
+            return np.zeros(len(groups), np.bool_)
+        is_held = self._find_queries(np.isin(ledger.evaluations.values["hold_id"], hold_ids))
+        held_groups = ledger.queries.values["group"][is_held]
+        held_counts = np.bincount(held_groups[held_groups >= 0], minlength=len(groups))
+        return np.asarray((2 * held_counts > groups["size"]) & (groups["first_sequence"] == 0))
 
     def classify_cells(self) -> Liveness:
         evaluations, cells = self._ledger.evaluations.values, self._ledger.cells.values

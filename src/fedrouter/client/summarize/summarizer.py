@@ -499,6 +499,8 @@ def _freeze_evidence(
     old_cell_count = ledger.cells.count
     near_copies = cutter.freeze_cells(bases.members, bases.labels, bases.has_tokens, is_cluster_released)
     hold_evaluations(ledger, near_copies, "near_copies")
+    if len(near_copies):
+        groups = coverage.classify_groups()
     mark_shared_queries(ledger)
     bases.convert_costs()
     round_shared_costs(ledger, old_cell_count)
