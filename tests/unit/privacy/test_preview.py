@@ -1,9 +1,12 @@
 import json
 from dataclasses import replace
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.parquet
 import pytest
+from safetensors.numpy import save_file
+from tokenizers import Tokenizer, models, normalizers, pre_tokenizers
 
 from benchmarks.privacy.embedding import embed_log, load_public_embedder
 from fedrouter import summarize_log
@@ -106,3 +109,19 @@ def test_words_that_only_feedback_holds_are_shown(tmp_path, text_row_count):
     decoded_facts, page = set(MATTER.facts) & set(preview.words.decoded_words), get_first_page(preview)
     assert len(decoded_facts) >= 3 and all(fact in page for fact in decoded_facts)
     assert "WARNING: 1,150 rows are feedback" in page
+
+
+def test_words_of_a_script_without_spaces_are_shown_as_those_with_spaces(tmp_path):
+    rng, characters = np.random.default_rng(0), [chr(0x4E00 + index) for index in range(80)]
+    words = [first + second for first, second in zip(characters[::2], characters[1::2], strict=True)]
+    (model_directory := tmp_path / "model").mkdir()
+    tokenizer = Tokenizer(models.WordPiece({token: index for index, token in enumerate(["[UNK]", *characters])}))
+    tokenizer.normalizer, tokenizer.pre_tokenizer = normalizers.BertNormalizer(), pre_tokenizers.BertPreTokenizer()
+    tokenizer.save(str(model_directory / "tokenizer.json"))
+    save_file({"embeddings": rng.standard_normal((81, 256), np.float32)}, model_directory / "model.safetensors")
+    (model_directory / "config.json").write_text('{"model_type": "model2vec"}')
+    (model_directory / "allowlist.txt").write_text(" ".join(words), "utf-8")
+    queries = ["".join(rng.choice(words, 6, replace=False)) for _ in range(1000)]
+    columns = {"query": queries, "model": [MODELS[0]] * 1000, "quality": rng.random(1000), "cost": rng.random(1000)}
+    review = preview_table(pa.table(columns), tmp_path, str(model_directory)).words
+    assert len(set(review.decoded_words) & set(words)) >= 30 and not any(review.removed_word_counts.values())

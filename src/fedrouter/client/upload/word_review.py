@@ -57,7 +57,8 @@ def review_words(
     if source.embedder is None:
         return None
     texts, inputs, row_counts = _sample_texts(source, summary)
-    text_counts = Counter(word for text in texts for word in set(split_words(sample_text(text))))
+    prepare_text = source.embedder.word_filter.prepare_text if source.embedder.word_filter else str
+    text_counts = Counter(word for text in texts for word in set(split_words(prepare_text(sample_text(text)))))
     removed_words = _list_removed_words(source, text_counts)
     folded_counts: Counter[str] = Counter()
     for word, count in text_counts.items():
