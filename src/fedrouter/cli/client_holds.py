@@ -48,12 +48,16 @@ def resolve_held_rows(
 ) -> None:
     """Record whether the rows of a hold are new. The next upload applies the answer."""
     from fedrouter.client.ledger.holds import resolve_hold
+    from fedrouter.client.upload.release_records import save_release_inputs
 
     if is_new == is_rewritten:
         raise typer.BadParameter("give either --new or --rewritten")
     store = open_ledger_store(state_directory, store_url)
-    with store.hold_lock(), store.update_ledger() as ledger:
-        hold = resolve_hold(ledger, hold_id, "new" if is_new else "rewritten")
+    with store.hold_lock():
+        with store.update_ledger() as ledger:
+            sequence, hold = ledger.header.sequence, resolve_hold(ledger, hold_id, "new" if is_new else "rewritten")
+        if ledger.header.sequence > sequence:
+            save_release_inputs(store, ledger.header)
     print_result(hold, as_json, format_value(_format_hold(hold)))
 
 

@@ -13,7 +13,6 @@ import msgspec
 
 from fedrouter.client.erasure.log_location import record_log_location
 from fedrouter.client.ledger.discarded_rows import Periods
-from fedrouter.client.ledger.release_records import save_release_inputs, set_record_directory
 from fedrouter.client.ledger.state import Ledger, LedgerHeader, Release
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.log_source import FileLogSource, LogSource, set_default_embedder
@@ -28,7 +27,8 @@ from fedrouter.client.summarize.summarizer import (
     open_source,
     update_ledger,
 )
-from fedrouter.client.upload.pass_inputs import PassInputs, get_record_directory, save_pass_inputs
+from fedrouter.client.upload.pass_inputs import PassInputs, save_pass_inputs
+from fedrouter.client.upload.release_records import save_release_inputs
 from fedrouter.client.upload.replay import replay_lost_uploads
 from fedrouter.client.upload.session import LedgerSession, fetch_status, fetch_table, open_session
 from fedrouter.client.upload.trusted_key import TrustedKey
@@ -146,6 +146,7 @@ def prepare_upload(
         header = session.store.load_header()
         session.check_ledger(header)
         _recover_receipt(session, header)
+        record_log_location(session.store, log, log_config)
         return _prepare_upload(session, header, log, open_source(log, log_config, session.store), settings, None)
 
 
@@ -271,12 +272,11 @@ def _prepare_upload(
 
         header, prepared = update_ledger(session.store, source, prepare_bytes)
         session.store.save_upload(prepared.sequence, prepared.content)
-        # A shared store needs no backup, and no backup can repeat a first upload.
-        if isinstance(log, str | os.PathLike) and not session.store.is_shared:
-            set_record_directory(session.store.directory, get_record_directory(Path(log)))
-            if prepared.sequence > 1:
-                save_pass_inputs(Path(log), source, header.releases[-1], now_ms, session.status, settings)
-                save_release_inputs(session.store.directory, header)
+        # No backup can repeat a first upload, and a shared store needs no backup.
+        is_repeatable = prepared.sequence > 1 and not session.store.is_shared
+        if is_repeatable and isinstance(log, str | os.PathLike):
+            save_pass_inputs(Path(log), source, header.releases[-1], now_ms, session.status, settings)
+            save_release_inputs(session.store, header)
     session.advance_ledger(header)
     receipt, content_digest = session.find_latest_receipt(header), header.releases[-1].content_digest
     digests = {release.upload_digest for release in header.releases[:-1] if release.content_digest == content_digest}

@@ -13,7 +13,6 @@ from fedrouter.client.erasure.cache_locations import (
 )
 from fedrouter.client.erasure.erased_queries import add_ledger_texts
 from fedrouter.client.erasure.stores import CacheRecords, LedgerRecords
-from fedrouter.client.ledger.release_records import find_record_directory
 from fedrouter.client.ledger.retirement import (
     add_erased_copies,
     find_frozen_sums,
@@ -25,6 +24,7 @@ from fedrouter.client.ledger.state import (
     ReleaseKind,
 )
 from fedrouter.client.ledger.store import LedgerStore
+from fedrouter.client.upload.release_records import find_record_directory
 from fedrouter.client.upload.replay import list_lost_releases
 from fedrouter.client.upload.session import LedgerSession
 from fedrouter.errors import FedRouterError, InvalidInputError, LedgerError, RetryLaterError
@@ -189,7 +189,7 @@ def _refuse_backup(store: LedgerStore, connection: CoordinatorConnection) -> Non
     """After an erasure, a backup could not repeat the uploads that it lacks, and only a reset would remain."""
     lost_uploads = []
     with suppress(FedRouterError), connection.use_retry_time(0):
-        session, directory = LedgerSession(connection, store), find_record_directory(store.directory)
+        session, directory = LedgerSession(connection, store), find_record_directory(store)
         lost_uploads = [upload for upload, _ in list_lost_releases(session, store.load_header(), directory) if upload]
     if lost_uploads:
         raise LedgerError(

@@ -10,10 +10,10 @@ from fedrouter.client.erasure.cache_locations import LOG_CACHE_NAME, list_cache_
 from fedrouter.client.identity.encoding import compute_signatures
 from fedrouter.client.identity.key_table import MAX_DUPLICATE_DISTANCE
 from fedrouter.client.identity.missing_queries import MissingQueries
-from fedrouter.client.ledger.release_records import save_release_inputs
 from fedrouter.client.ledger.retirement import find_erased_queries, find_known_identifiers, withdraw_queries
 from fedrouter.client.ledger.state import LABEL_BITS, NO_INDEX, Ledger, WithholdReason
 from fedrouter.client.ledger.store import LedgerStore
+from fedrouter.client.upload.release_records import save_release_inputs
 from fedrouter.embedders.cache import (
     QUERY_ID_MASK,
     erase_cached_embeddings,
@@ -84,7 +84,7 @@ class LedgerRecords:
             header.append_release("erasure", ledger_digest=compute_digest(msgspec.json.encode(key)))
         self._store.save_ledger(self.ledger)
         if entry.identifiers:
-            save_release_inputs(self._store.directory, header, entry, ErasureEntry(text_digests=text_digests))
+            save_release_inputs(self._store, header, entry, ErasureEntry(text_digests=text_digests))
         return record_count
 
 

@@ -4,7 +4,6 @@
     ledger                            header, block digests and the short last blocks
     restrictions.json                 a second copy of the header's restrictions, for a reset of an unreadable ledger
     erasures.json                     the erasure log
-    record-directory                  the path of the records beside the log, by which a backup catches up
     blocks/<digest>                   immutable blocks, so a round writes only those that changed
     uploads/<sequence>.summary        the exact bytes of a recent upload
     uploads/<sequence>.receipt.json   its verified receipt
@@ -36,7 +35,6 @@ from fedrouter.client.ledger.migration import (
     upgrade_ledger,
 )
 from fedrouter.client.ledger.partial import PartialLedger, read_whole_ledger, write_whole_ledger
-from fedrouter.client.ledger.release_records import save_release_inputs
 from fedrouter.client.ledger.state import Ledger, LedgerHeader, PartialLedgerError, TotalsHeader
 from fedrouter.client.ledger.steps import FirstLedger
 from fedrouter.errors import InvalidSummaryError, LedgerError, RetryLaterError
@@ -245,11 +243,8 @@ class LedgerStore:
     @contextmanager
     def update_ledger(self) -> Iterator[Ledger]:
         """Yield the whole ledger, and commit it unless the body raises."""
-        sequence = (ledger := self.load_ledger()).header.sequence
-        yield ledger
+        yield (ledger := self.load_ledger())
         self.save_ledger(ledger)
-        if ledger.header.sequence > sequence:
-            save_release_inputs(self.directory, ledger.header)
 
     def _open_arrays(self, layout: BlockLayout, tails: dict[str, Array], rewrite_blocks: bool = False) -> StoredArrays:
         write_block = partial(self._write_block, reusable_digests=set() if rewrite_blocks else self._list_block_files())

@@ -17,7 +17,6 @@ from fedrouter.client.erasure.cache_locations import list_cache_directories, sel
 from fedrouter.client.erasure.exclusion import record_erased_texts
 from fedrouter.client.erasure.stores import LedgerRecords, finish_erasures
 from fedrouter.client.ledger.holds import resolve_hold
-from fedrouter.client.ledger.release_records import ReleaseInputs, load_later_releases
 from fedrouter.client.ledger.state import Ledger, LedgerHeader
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.log_source import LogSource
@@ -25,6 +24,7 @@ from fedrouter.client.settings import AGE_STEP_MS, ReleaseSettings
 from fedrouter.client.summarize.space_change import get_text_embedder
 from fedrouter.client.summarize.summarizer import open_source
 from fedrouter.client.upload.pass_inputs import PassInputs, get_record_directory, load_pass_inputs
+from fedrouter.client.upload.release_records import ReleaseInputs, load_later_releases
 from fedrouter.client.upload.session import LedgerSession
 from fedrouter.errors import InvalidLogError
 from fedrouter.formats.federation import get_time_ms

@@ -7,6 +7,7 @@ hold erasures, which confirm a guess of a name, so their key is derived from sec
 import hashlib
 import logging
 import os
+from contextlib import suppress
 from pathlib import Path
 from typing import Literal
 
@@ -14,13 +15,14 @@ import msgspec
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
+from fedrouter.client.erasure.log_location import load_log_location
 from fedrouter.client.ledger.state import HoldResolution, LedgerHeader, Release
+from fedrouter.client.ledger.store import LedgerStore
+from fedrouter.client.upload.pass_inputs import get_record_directory
 from fedrouter.formats.erasure_log import ErasureEntry
 from fedrouter.formats.files import sync_directory, write_file_atomically
 from fedrouter.formats.signatures import compute_digest
 
-# In the state directory. It has the path of the records' directory, for the commands that are not given the log.
-_LOCATION_FILE_NAME = "record-directory"
 _NONCE_SIZE = 12
 
 logger = logging.getLogger(__name__)
@@ -36,22 +38,20 @@ class ReleaseInputs(msgspec.Struct, frozen=True):
     format_version: Literal[1] = 1
 
 
-def find_record_directory(state_directory: Path) -> Path | None:
-    path = state_directory / _LOCATION_FILE_NAME
-    return Path(os.fsdecode(path.read_bytes())) if path.exists() else None
+def find_record_directory(store: LedgerStore) -> Path | None:
+    """Return None if the ledger has no known log, or a shared store, which needs no backup."""
+    with suppress(OSError, msgspec.DecodeError):
+        if not store.is_shared and (location := load_log_location(store)) and len(location.paths) == 1:
+            return get_record_directory(Path(location.paths[0]))
+    return None
 
 
-def set_record_directory(state_directory: Path, directory: Path) -> None:
-    if find_record_directory(state_directory) != directory.absolute():
-        content = os.fsencode(directory.absolute())
-        write_file_atomically(state_directory / _LOCATION_FILE_NAME, content, template=state_directory / "ledger")
-
-
-def save_release_inputs(state_directory: Path, header: LedgerHeader, *erasures: ErasureEntry) -> None:
+def save_release_inputs(store: LedgerStore, header: LedgerHeader, *erasures: ErasureEntry) -> None:
     """Record the latest release of the committed `header`. Only a backup depends on this, so a failure is no error."""
-    if len(header.releases) < 2 or not (directory := find_record_directory(state_directory)):
+    has_upload = any(release.kind == "upload" for release in header.releases[:-1])
+    if not (has_upload and (directory := find_record_directory(store))):
         return
-    (previous, release), ledger_path = header.releases[-2:], state_directory / "ledger"
+    (previous, release), ledger_path = header.releases[-2:], store.ledger_path
     holds = header.holds if release.kind == "resolution" else []
     resolutions = {hold.hold_id: hold.resolution for hold in holds if hold.resolution}
     content = msgspec.json.encode(ReleaseInputs(release, previous.ledger_digest, list(erasures), resolutions))
