@@ -275,6 +275,30 @@ def test_primary_makes_way_only_for_two_running_nodes_that_it_cannot_reach(annou
     assert next(filter(None, (tracker.record_poll(primary, state, peers) for state in states)), None) is expected
 
 
+@pytest.mark.parametrize(
+    ("lsn", "is_streaming", "expected"),
+    [(5, False, StopReason.ISOLATED), (4, True, StopReason.ISOLATED), (5, True, None)],
+)
+def test_primary_makes_way_for_answering_nodes_that_cannot_reach_it(lsn, is_streaming, expected):
+    tracker, primary, names = (
+        ServerTracker("store-0", 2, 100),
+        create_server(5, is_primary=True),
+        ("store-1", "store-2"),
+    )
+    peer = msgspec.structs.replace(create_server(lsn), is_streaming=is_streaming, has_unreachable_peer=True)
+    states = (create_shared_state(LAST_PROMOTION, index + 1, names, "store-0") for index in range(20))
+    reasons = (tracker.record_poll(primary, state, dict.fromkeys(names, peer)) for state in states)
+    assert next(filter(None, reasons), None) is expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: each standby takes the fault for its own")
+def test_primary_whose_link_drops_large_packets_makes_way_before_its_standbys_stop():
+    tracker, primary = ServerTracker("store-0", 2, 100), create_server(5, is_primary=True)
+    peers = dict.fromkeys(("store-1", "store-2"), msgspec.structs.replace(create_server(4), is_streaming=True))
+    state = create_shared_state(leader_name="store-0")
+    assert any(tracker.record_poll(primary, state, peers) for _ in range(MAX_STALLED_POLLS))
+
+
 def test_primary_stays_while_both_peers_copy_it():
     """Each announces its start once, and then does not answer for as long as its copy takes."""
     tracker, primary = ServerTracker("store-0", 2, 100), create_server(5, is_primary=True)

@@ -54,6 +54,14 @@ def _needs_election(shared: SharedState, servers: Mapping[str, ServerState], sto
     return STORE_NODE_COUNT - len(names_without_vote) < QUORUM_SIZE
 
 
+def _is_lone_primary(local: ServerState, peers: Mapping[str, ServerState]) -> bool:
+    """After a one-way partition, a peer still answers, and counts as streaming until its receiver's timeout."""
+    return local.is_primary and all(
+        peer.has_unreachable_peer and (not peer.is_streaming or peer.position < local.position)
+        for peer in peers.values()
+    )
+
+
 class ServerTracker:
     def __init__(self, name: str, required_peer_count: int, max_unanswered_polls: int) -> None:
         self.name = name
@@ -97,7 +105,7 @@ class ServerTracker:
         # Also if Patroni has restarted it as a standby: its shutdown checkpoint is not in the new primary's history.
         if self._primary_position != NO_DATA and shared.promotion.name != self.name:
             return StopReason.DEPOSED
-        if self._record_isolation(bool(local and local.is_primary and not peers), shared):
+        if self._record_isolation(local is not None and _is_lone_primary(local, peers), shared):
             return StopReason.ISOLATED
         primary = servers.get(shared.primary_name or "")
         if primary is None or not primary.is_primary:
