@@ -13,7 +13,7 @@ from fedrouter.errors import FedRouterError
 RequestT = TypeVar("RequestT")
 ResultT = TypeVar("ResultT")
 
-# Keeps a transaction far below its timeout.
+# Keeps a transaction far below its timeout. Over a slow link it does not, so each failure lowers the limit.
 MAX_BATCH_BYTES = 6 << 20
 MAX_BATCH_SIZE = 64
 
@@ -33,6 +33,7 @@ class RequestBatcher(Generic[RequestT, ResultT]):
         self._follower, self._run_batch, self._get_size = follower, run_batch, get_size
         self._queue: deque[tuple[RequestT, asyncio.Future[ResultT | Exception]]] = deque()
         self._task: asyncio.Task[None] | None = None
+        self._max_byte_count = MAX_BATCH_BYTES
 
     async def run_request(self, request: RequestT) -> ResultT:
         future: asyncio.Future[ResultT | Exception] = asyncio.get_running_loop().create_future()
@@ -47,15 +48,19 @@ class RequestBatcher(Generic[RequestT, ResultT]):
     async def _drain_queue(self) -> None:
         while self._queue:
             requests, futures, byte_count = list[RequestT](), [], 0
-            while self._queue and len(requests) < MAX_BATCH_SIZE and byte_count < MAX_BATCH_BYTES:
+            while self._queue and len(requests) < MAX_BATCH_SIZE:
+                size = self._get_size(self._queue[0][0])
+                if requests and byte_count + size > self._max_byte_count:
+                    break
                 request, future = self._queue.popleft()
                 requests.append(request)
                 futures.append(future)
-                byte_count += self._get_size(request)
+                byte_count += size
             outcomes: Sequence[ResultT | Exception]
             try:
                 outcomes = await self._follower.call(partial(self._run_batch, self._follower.store, requests))
+                self._max_byte_count = min(max(self._max_byte_count, byte_count) * 5 // 4, MAX_BATCH_BYTES)
             except Exception as error:
-                outcomes = [error] * len(requests)
+                outcomes, self._max_byte_count = [error] * len(requests), byte_count // 4
             for future, outcome in zip(futures, outcomes, strict=True):
                 future.set_result(outcome)

@@ -2,7 +2,7 @@
 
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Any, NamedTuple, TypeVar
 
 import msgspec
@@ -28,6 +28,7 @@ from fedrouter.formats.summary import Summary, replace_header_fields
 MemberT = TypeVar("MemberT")
 
 _MAX_LISTED_RECEIPT_COUNT = 100
+_BYTES_PER_TIMEOUT = 2 << 20
 
 # The statements of the upload path are built once.
 _SELECT_MEMBER = select(members).where(members.c.token_digest == bindparam("digest"), members.c.state == "active")
@@ -282,10 +283,13 @@ def _check_advance(caller: Caller, member: _LedgerRecord, request: LedgerAdvance
 
 def commit_uploads(store: Store, uploads: Sequence[Upload]) -> list[Receipt | FedRouterError]:
     """Store each upload once, in one transaction. Return each one's signed receipt, or why it was rejected."""
+    # A smaller batch is no help for one large upload over a slow link.
+    scale = max(1, max(len(upload.content) for upload in uploads) / _BYTES_PER_TIMEOUT)
+    target = replace(_accept_uploads, timeout_seconds=scale * _accept_uploads.timeout_seconds)
     # A key conflict means that another coordinator stored one of these uploads meanwhile. The next attempt sees it.
     for _ in range(len(uploads) + 1):
         with suppress(IntegrityError):
-            _raise_alarms(store, outcomes := store.run(_accept_uploads, uploads))
+            _raise_alarms(store, outcomes := store.run(target, uploads))
             return [entry.sign(store.private_key) if isinstance(entry, Receipt) else entry for entry in outcomes]
     raise FedRouterError("the store holds an upload that its round's manifest lacks", "store_damaged")
 
