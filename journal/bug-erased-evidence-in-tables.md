@@ -35,6 +35,10 @@ cooperative-wide estimate. We did not keep it.
 experiment, regret rose by 1%, 1% and 10%. But an erasure of unrouted rows [ruined the table](bug-erasure-restarts-sequential-estimates.md), so we reverted it. Restarting after a ledger
 reset or an inferred erasure too raised the regret of a test in which every firm resets to 0.022, against a limit of 0.015.
 
+**Third attempt.** `benchmarks/alternatives/prior_without_a_firm.py` fits the prior again to the uploads of the last full fit, without those of each firm that has since erased a row. That removes the scores by construction.
+Mean regret x 1,000 over three rounds was 2.6 with all 12 firms, and 1.5, 8.4, 13.3 and 31.9 without 1, 6, 11 and 12 of them. It was not built: the coordinator would have to keep those uploads, with the erased sums, for as long as the table is sequential,
+and once every firm has erased a row it is as poor as `table refit`.
+
 **Why only discarding removes them.** Let a region's mean be 0.5 from two firms with equal counts, whose sums have expired. In one history they scored 0.3 and 0.7, and in
 another 0.7 and 0.3. After the first firm's erasure, the coordinator has the same table and the same uploads in both, and needs 0.7 in one and 0.3 in the other. Either
 firm could tell them apart only by sending a sum that it has withdrawn. So the estimate must stay or go whole, and `firm remove` does the latter.
@@ -45,4 +49,4 @@ from 22.3 to 23.4 in `rare-topics`. Tables of rounds without an erasure are othe
 
 **Tests.** `test_erased_topic_leaves_the_next_table` (real processes), `test_erased_topic_leaves_a_sequential_table`,
 `test_topic_without_centroids_expires_from_a_sequential_table`, and those on erasure in `tests/unit/policy/test_carry_over.py`. Expected to fail:
-`test_erased_scores_leave_a_sequential_region_that_other_firms_share`.
+`test_erased_scores_of_the_last_full_fit_leave_a_sequential_table`.

@@ -21,4 +21,6 @@ The sum of that coordinate over an upload is 0 exactly if no member has the word
 
 **Two false alarms** came from the test. One planted word was also in the generator's vocabulary. And a lone node's old disk lost the only record of some texts before their erasure, so nothing could recognize their repeats.
 
+It also repeats texts that no upload had read at the erasure.
+
 **Not covered:** the static embedder, streams, the plug-in, tool calls, several gateways, kills, and any encoding of a name in a file other than plain UTF-8.

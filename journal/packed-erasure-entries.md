@@ -32,6 +32,9 @@ Earlier entries keep their fields, because their IDs depend on them.
 | Warnings of an outage | 11 | 0 | 0 |
 | Slowest grade | 2.8 s | 1.4 s | 0.8 s |
 
+Sizes are resident sets. The command's peak was mostly the signatures of the erased queries and their index, 104 bytes each. Full pages of them now go to temporary files.
+The run of 10 million then took 321 s, and the command peaked at 817 MiB and the node at 150, not counting the pages of files. I did not find what the rest of that peak is, or whether it grows.
+
 Ten million texts were not run, because their audit records exceeded the disk that was available. The changes were not measured one by one.
 
 **What stays linear.** Each erased text takes 8 bytes in the log and in each process for good. A run of decisions takes 16 bytes in memory, and a process with a blend or a ledger keeps 8 for each decision.

@@ -14,6 +14,7 @@ from fedrouter.firm_store.core import FirmStore
 from fedrouter.formats.erasure_log import ErasureEntry, merge_entries
 from fedrouter.formats.files import BLEND_FILE_NAME
 from fedrouter.router.erasure.blends import BlendFilter, erase_blend_rows
+from fedrouter.router.erasure.stored import finish_store_erasures
 
 _WAIT_INTERVAL_SECONDS = 0.2
 
@@ -44,6 +45,7 @@ def wait_for_clients(store: FirmStore, store_url: str, own_directory: Path | Non
     erasure_count = _count_new_entries(store.run(erasures.load_erasures, needs_texts=False))
     deadline = time.monotonic() + timeout_seconds
     while True:
+        finish_store_erasures(store)  # A client can add an entry, which no node completes during the caller's lease.
         names, may_catch_up = set[str](), False
         for entry in store.run(clients.list_directories):
             if entry.erasure_count < erasure_count:

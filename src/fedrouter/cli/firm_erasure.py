@@ -32,7 +32,13 @@ from fedrouter.errors import NotFoundError
 from fedrouter.firm_store.controls import NodeTimeoutError, wait_for_nodes
 from fedrouter.firm_store.core import STORE_FILE_NAME, FirmStore
 from fedrouter.firm_store.erasure_lease import hold_erasure_lease
-from fedrouter.firm_store.erasures import apply_stored_erasures, find_missing_ids, load_erasures, save_erasures
+from fedrouter.firm_store.erasures import (
+    apply_stored_erasures,
+    count_erasures,
+    find_missing_ids,
+    load_erasures,
+    save_erasures,
+)
 from fedrouter.formats.caching import cached_property
 from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.erasure_log import (
@@ -140,7 +146,10 @@ class FirmErasure:
             if copies and not self.dry_run and store:
                 confirmation = wait_for_nodes(store, "erasure_revision", _REDACTION_TIMEOUT_SECONDS, live_ids)
                 finish_store_erasures(store)  # A node may have linked further decisions.
+                erasure_count = store.run(count_erasures)
                 names = wait_for_clients(store, str(self.store_url), self.state_directory, _REDACTION_TIMEOUT_SECONDS)
+                if store.run(count_erasures) != erasure_count:  # A client has added the texts of its unread rows.
+                    confirmation = wait_for_nodes(store, "erasure_revision", _REDACTION_TIMEOUT_SECONDS, live_ids)
                 copies.silent_nodes = [*confirmation.silent_nodes, *names]
                 report_silent_nodes(confirmation._replace(silent_nodes=copies.silent_nodes))
         return report, copies

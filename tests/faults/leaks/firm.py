@@ -167,8 +167,8 @@ class Firm:
         generator, admin = self._generator, self._federation.admin
         clients = list(itertools.islice(itertools.cycle(SUBJECTS_BY_CLIENT), _ROW_COUNT))
         questions = [{"query": self._create_text(client), "client": client} for client in clients]
-        # A repeated upload may read no new row, and an erasure knows only the texts that were read.
-        for question in () if self._is_round_open else questions[: 2 * len(SUBJECTS_BY_CLIENT)]:
+        # A repeated upload may read no new row, so the erasure must find those texts in the log.
+        for question in questions[: 2 * len(SUBJECTS_BY_CLIENT)]:
             if question["client"] not in self._list_subjects("erase"):
                 self._logged_texts[question["client"]].append(question["query"])
         values = [{"model": generator.choice(MODELS), "quality": generator.random()} for _ in clients]

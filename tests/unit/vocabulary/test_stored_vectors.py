@@ -8,9 +8,10 @@ import numpy as np
 import pytest
 
 import fedrouter
-from fedrouter.cli.client_copies import erase_client_copies
+from fedrouter.cli.client_copies import wait_for_clients
 from fedrouter.cli.client_delivery import ErasureSender
 from fedrouter.client.erasure.erase import erase_rows
+from fedrouter.client.grade_copy import register_directory
 from fedrouter.client.ledger.state import WithholdReason
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.logs import open_log
@@ -142,8 +143,12 @@ def test_client_on_another_machine_gives_the_store_the_texts_of_its_unread_rows(
     write_json_lines(tmp_path / "log.jsonl", rows)
     with FirmStore(postgres_database_url) as store:
         save_erasures(store, [create_erasure_entry({"client": ["Acme"]})])
+        # The entry that the first directory adds must not keep the second one waiting.
+        for directory in (tmp_path / "state", create_private_directory(tmp_path / "other")):
+            register_directory(store, directory, 0)
         finish_store_erasures(store)
-        assert erase_client_copies(store, postgres_database_url, tmp_path / "state")
+        for _ in range(2):
+            assert wait_for_clients(store, postgres_database_url, None, 20) == []
         erased_set = ErasedSet(store.run(load_erasures))
     assert find_erased_texts(erased_set, [row["query"] for row in rows]).tolist() == [False] * 595 + [True] * 5
 

@@ -1,0 +1,25 @@
+# What an erasure still leaves
+
+**Found by** a review. These three cases are open, and each has a strict `xfail` in `tests/unit/router/test_known_erasure_gaps.py`.
+
+## The ledger keeps an erased row's score and cost
+
+**Cause.** The client recognizes a rewritten copy of a row by its values.
+
+**Attempt.** I zeroed the values of 200 erased and deleted rows. The firm then added new rows, and answered their hold with `--new`. When copies of the erased rows arrived with other vectors and IDs and no label,
+141 of them were uploaded. With the values, all 200 were held as `repeated_values`. So the fix would trade a copy inside the firm for a leak out of it. A keyed hash of a score is no better, because the ledger has the key and a score has few bits.
+
+## PostgreSQL's files keep an erased label
+
+**Cause.** An update leaves the old row in its page and in the WAL.
+
+**Attempt.** After `VACUUM FULL`, which also blocks every gateway's usage while it runs, the label was still in the WAL. The store's role, which owns only its database as on a managed service, may not even force a checkpoint.
+
+**Not built.** Encrypting each label under a key of its own would move the problem to that key, which needs a durable place outside PostgreSQL.
+
+## An erasure misses a lone node that nothing names
+
+**Cause.** Without a firm store, nothing in the firm lists its nodes. A firm with one lone node, and one with a second node on another machine, give the command the same files.
+
+**No fix was built.** The coordinator sees both nodes, so the limit is not inherent. But a node's credential need not name a firm, no call of a firm lists nodes, and a lone node does not report its erasures.
+That would also tell the operator when a firm erases. A shared store closes the gap.
