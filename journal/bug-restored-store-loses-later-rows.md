@@ -24,5 +24,9 @@ an integer cost returns as `2.0`, and an omitted field as `[]`. It then damaged 
 **What stays.** A killed worker is a gap after a restore, because nothing proves that its stream has no missing end. An
 erasure by query ID leaves the labels on the copy of an imported total.
 
+**Cost.** 43 µs of CPU for each commit to a shared store, in place of 1, and one more flush a second. With 1, 16 and 128
+callers, `benchmarks.gateway.cpu_per_request` gave 4,765, 1,449 and 696 µs for a request, against 5,285, 1,188 and 780 before.
+The machine had twice as many busy processes as cores, and all three ranges overlap.
+
 **Tests.** `tests/unit/integrations/test_restored_usage.py`, and the tests of restores and calibration rows in
 `tests/unit/router/test_stored_feedback.py`.

@@ -1,10 +1,23 @@
-# Two kinds of call can still pass a budget
+# A call without a stated usage can still pass a budget
 
-**Found by** a review. Both are open, and each has a strict `xfail` test.
+**Found by** a review. It is open, and has a strict `xfail` test.
 
 | How it shows | Cause | Options, none of which was built | Test |
 |---|---|---|---|
-| Concurrent answers of a record length exceed a budget | A request without an output limit reserves 8,192 tokens | Reserving 131,072 leaves a small key two calls at once. Adding a limit to the request cuts answers | `test_concurrent_answers_of_a_record_length_stay_within_a_budget` |
 | A cancelled call with text costs more than its record | The usage comes last in a chat stream | Reading on, as for files, would make every cancelled answer cost its full length. Charging a token for each byte would overstate English four times | `test_cancelled_call_with_digits_counts_at_the_providers_tokens` |
 
 [What a call reserves](reservations.md) has the rules around them.
+
+## Why no rule counts a call without a stated usage
+
+Take a chat stream of 10,000 digits, which its caller cancels after the first word. One provider counts three digits for a
+token and has not reasoned, and bills 3,300 tokens. Another counts each digit and has reasoned for 30,000 hidden tokens, and
+bills 40,000. Up to the cancellation, both have sent the same bytes, so any record is wrong for one of them.
+
+| Way out | Why it lost |
+|---|---|
+| Read on to the usage | Exact, but the caller pays for the whole answer that it has cancelled. It is done for an attachment under a limit, whose error has no bound. It cannot help a call that breaks off |
+| Count the reservation | Without an output limit that is 131,072 tokens, 1.97 USD at 15 USD a million, for a call of cents. Ten cancellations would end a key of 20 USD |
+| Count a digit as a token | Right for the second provider's input, three times too high for the first's, and no help for the reasoning |
+
+The record is marked as an estimate, and the report counts those.

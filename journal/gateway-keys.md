@@ -38,7 +38,7 @@ A team's limits are in the config, not in a key. With a team's key as their hold
 Each worker writes one row with its last five batches of counts, and reads the others' rows. The cost does not grow with the
 number of requests. In the seeded test, four workers under five times the limit admit within 3% of what one bucket would, with
 even load, with all load on one, and with shares of 20:5:1:0. The price is that a burst within one exchange can take the
-limit once on each worker. The excess stays in every bucket, so the average holds.
+limit once on each worker. The excess stays in every bucket, so the average holds. The workers of one machine [now share a bucket](bug-rate-limit-per-worker.md).
 
 ## A client's providers
 

@@ -14,8 +14,8 @@ A budget cannot take money back, so it reserves a bound. None of the rejected op
 | A file, unknown stored turns | The provider's token count endpoint | A second call with the text, and not every provider has one |
 | | The scope's dearest call | A burst of larger files passes |
 | | **The model's context** | Chosen. With 1,048,576 tokens at 2.50 USD and the long-context surcharge, that is 5.24 USD a call |
-| Output without a limit | The largest limit of any model, 131,072 tokens | At 75 USD a million, a key of 20 USD could run two plain questions at once |
-| | **8,192 tokens, or the model's dearest call** | Kept. Concurrent answers of a record length can exceed a budget, unless `parameters` sets a limit |
+| Output without a limit | 8,192 tokens, or the model's dearest call | Kept at first. Concurrent answers of a record length [exceeded a budget](bug-long-answers-exceed-budget.md) |
+| | **The largest limit of any model, 131,072 tokens** | Chosen later. At 75 USD a million, a key of 20 USD runs one such question at a time |
 
 An image is bounded at 50,000 tokens, and a known stored turn by its recorded size. An input's bound takes at most half of a budget's rest, because [the whole bound starved such calls](bug-reservations-starve-large-requests.md).
 

@@ -22,4 +22,6 @@ that and the coordinator's was set back, and the coordinator's becomes the refer
 **A start with a fast clock.** On SQLite, it looks like a downtime of that length beside a slow coordinator. If the two clocks are in different months, the gateway takes the earlier, which renews no budget, until the wrong one is corrected.
 That needs a reply of the coordinator since the start, because its stored time is as old as the downtime.
 
-**Not covered.** Until that reply, a gateway on SQLite uses its own clock, which is a known issue. A calibration's recipient records and the report's default month still follow the wall clock.
+Until that reply, a gateway on SQLite dates calls by its own clock, but [renews no budget](bug-fast-clock-renews-lone-budget.md).
+
+**Not covered.** A calibration's recipient records and the report's default month still follow the wall clock.

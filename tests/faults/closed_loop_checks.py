@@ -130,6 +130,7 @@ def check_budget_is_kept(history):
     """A budget only raises `cost_weight`, and says so. It counts as spent soon after it is.
 
     A ceiling refuses earlier only if the dearest call so far would end over 1% above it, and only a dearer call does.
+    It also refuses a long prompt that alone costs more than the rest. It cannot know that this provider bills less.
     """
     calls_by_node = group_by(history.get_events(ModelCall), "node_name")
     changes_by_node = group_by(history.get_events(BudgetChange), "node_name")
@@ -155,6 +156,10 @@ def check_budget_is_kept(history):
             if change.when_budget_spent == "refuse":
                 index = np.searchsorted(spends + highest_costs, 1.01 * change.monthly_budget - 1e-9)
                 refusal_time = min(spent_time, times[index])
+                prompt_cost = call.long_prompt_size / 4 * traffic.OWN_PRICES[traffic.CACHED_MODEL][0] / 1e6
+                if prompt_cost:
+                    index = np.searchsorted(spends + prompt_cost, change.monthly_budget)
+                    refusal_time = min(refusal_time, times[index] if index else -math.inf)
             outcomes = [change.when_budget_spent] if call.end_time >= refusal_time else []
             outcomes += [""] if call.start_time <= spent_time + 1 + _BUDGET_DELAY_SECONDS + _MARGIN_SECONDS else []
             if outcome not in outcomes:

@@ -204,6 +204,7 @@ class Caller:
         )
         values = {"path": path, "is_stream": is_stream, "options": options, "status": response.status_code}
         values |= {"start_time": start_time, "end_time": time.monotonic()}
+        values["long_prompt_size"] = len(turns[0]["content"]) * (len(turns) > 1)
         if previous:
             values["previous_model"] = previous.decision.model
             values["previous_age_seconds"] = start_time - previous.start_time
@@ -218,7 +219,8 @@ class Caller:
             values["decision"] = msgspec.structs.replace(decision, decision_id=short_id)
             turns.append({"role": "assistant", "content": values["text"]})
         self._writer.record_event(call := ModelCall(node_name=node["name"], request_id=request_id, **values))
-        if call.status in (400, 402) or (call.decision and call.decision.cost_weight == SPENT_COST_WEIGHT):
+        is_refused = call.status in (400, 402) and not call.long_prompt_size
+        if is_refused or (call.decision and call.decision.cost_weight == SPENT_COST_WEIGHT):
             self.spent_budget_event.set()
         return call
 

@@ -373,6 +373,7 @@ class ModelCall(Event):
     previous_model: str = ""
     previous_age_seconds: float = 0.0
     acknowledged_quality: float | None = None
+    long_prompt_size: int = 0
 
 
 class ProviderCall(Event):

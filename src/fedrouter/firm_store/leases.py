@@ -15,11 +15,12 @@ from sqlalchemy import ColumnElement, Connection, bindparam, case, func, select
 from fedrouter.firm_store import bulk, usage
 from fedrouter.firm_store.topic import Topic
 from fedrouter.firm_store.usage import IS_LIVE, spend, writers
-from fedrouter.formats.usage import FIRM_SCOPE
+from fedrouter.formats.usage import FIRM_SCOPE, get_month
 
 TOPIC = Topic("leases", dependencies=(usage.TOPIC,))
 _CONTROLLER_TOPIC = Topic("budget", dependencies=(usage.TOPIC,))
 SIGNAL_SECONDS = 6
+_MONTH_DOCUMENT_NAME = "confirmed month"
 
 AccountKey = tuple[str, str]  # The month and the scope.
 
@@ -91,6 +92,18 @@ def update_controller(connection: Connection, month: str, update_state: Callable
     content = usage.get_budget_state(connection, month) or "{}"
     if (new_content := update_state(content, int(call_count or 0), cost or 0.0)) != content:
         usage.set_document(connection, f"{usage.BUDGET_DOCUMENT_NAME} {month}", new_content)
+
+
+@TOPIC.procedure("exclusive")
+def confirm_month(connection: Connection, month: str, is_confirmed: bool) -> dict[str, float] | None:
+    """Return None if `month` is confirmed or not after the last confirmed one, and else that one's spend by scope."""
+    last_month = stored_month = usage.get_document(connection, _MONTH_DOCUMENT_NAME)
+    if last_month is None:
+        record_time = usage.get_latest_record_time(connection)
+        last_month = get_month(record_time) if record_time else month
+    if (last_month := month if is_confirmed else last_month) != stored_month:
+        usage.set_document(connection, _MONTH_DOCUMENT_NAME, last_month)
+    return None if month <= last_month else usage.get_spend(connection, last_month)
 
 
 def _read_states(connection: Connection, writer_id: str, keys: Collection[AccountKey]) -> dict[AccountKey, ScopeState]:

@@ -54,7 +54,7 @@ SILENCE_SECONDS = 6
 # After this long, nobody waits for a silent writer's records.
 _MAX_AWAITED_SECONDS = 3600
 # For this long after `add_loss`, a node may still send those records again.
-_MAX_RESEND_SECONDS = 60
+MAX_RESEND_SECONDS = 60
 _LOSS_INFIX = "-lost-"
 EXPIRY_ROW_COUNT = 10_000
 # An erasure finds records by the starts of their labels, because whole ones can exceed the size of an index entry.
@@ -127,6 +127,7 @@ documents = Table("usage_documents", TOPIC.metadata, Column("name", Text, primar
 IS_LIVE: ColumnElement[bool] = ~writers.c.is_closed & (
     func.abs(STORE_TIME - writers.c.heartbeat_time) <= SILENCE_SECONDS
 )
+IS_RESENDING = writers.c.writer_id.contains(_LOSS_INFIX) & (writers.c.end_time > STORE_TIME - MAX_RESEND_SECONDS)
 _ADD_TOTALS = bulk.format_upsert(totals, bulk.format_additions(totals, SUM_NAMES))
 _SPEND_NAMES = spend.c.keys()[:8]
 _ADD_SPEND = bulk.format_upsert(
@@ -309,8 +310,7 @@ def is_any_writer_behind(connection: Connection, start_time: int | None) -> tupl
     start_time = start_time or connection.execute(select(STORE_TIME)).scalar_one()
     is_awaited = ~writers.c.is_closed & (writers.c.heartbeat_time > STORE_TIME - _MAX_AWAITED_SECONDS)
     is_awaited &= writers.c.end_time.is_(None)
-    is_resending = writers.c.writer_id.contains(_LOSS_INFIX) & (writers.c.end_time > STORE_TIME - _MAX_RESEND_SECONDS)
-    statement = select(writers).where((is_awaited & (writers.c.complete_time <= start_time)) | is_resending).limit(1)
+    statement = select(writers).where((is_awaited & (writers.c.complete_time <= start_time)) | IS_RESENDING).limit(1)
     return start_time, connection.execute(statement).first() is not None
 
 

@@ -7,6 +7,7 @@ from sqlalchemy import Connection, delete, select
 from fedrouter.firm_store import bulk
 from fedrouter.firm_store.topic import LONG_TIMEOUT_SECONDS, STORE_TIME, create_insert
 from fedrouter.firm_store.usage import (
+    IS_RESENDING,
     RETENTION_SECONDS,
     SILENCE_SECONDS,
     TOPIC,
@@ -42,6 +43,11 @@ def add_resent_batch(connection: Connection, batch: Batch, node: str) -> bool:
     recent_records = [record for record in batch.records if record.time > now - _MAX_AGE_SECONDS]
     add_batch(connection, batch._replace(records=recent_records))
     return len(recent_records) == len(batch.records)
+
+
+@TOPIC.procedure("read")
+def is_resend_pending(connection: Connection) -> bool:
+    return connection.execute(select(writers).where(IS_RESENDING).limit(1)).first() is not None
 
 
 @TOPIC.procedure("shared")

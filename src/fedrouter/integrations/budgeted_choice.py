@@ -17,7 +17,7 @@ class BudgetedChoice(ModelChoice):
     __slots__ = ()
 
     def _restrict_to_budget(self, error: BudgetExhaustedError) -> float:
-        """Allow only the models whose reservation fits the rest of the budget, and return infinity.
+        """Allow only the models whose reservation, or else whose prompt, fits the budget's rest. Return infinity.
 
         Without any, allow the cheapest and return its cost for the month's longest answer, or raise `error`.
         """
@@ -34,13 +34,18 @@ class BudgetedChoice(ModelChoice):
             beyond_names = find_models_beyond_limit(self._estimate_eligible_models(), *limits)
             models = tuple(name for name in models if name not in beyond_names)
         models = tuple(name for name in models if self._has_known_cost(name))
-        fitting_models = tuple(name for name in models if self._compute_reservation(name) < error.max_amount)
+        fitting_models = tuple(name for name in models if self._compute_reservation(name, True) < error.max_amount)
+        fitting_models = fitting_models or tuple(
+            name for name in models if self._pool.compute_input_cost(name, self.profile) < error.max_amount
+        )
         if 0 < len(fitting_models) < len(self._capable_models):
             self._options = replace(self._options, allowed_models=fitting_models)
             return math.inf
         output_tokens = min(error.max_output_tokens, self.profile.max_output_tokens or error.max_output_tokens)
         profile = replace(self.profile, max_output_tokens=output_tokens)
-        costs = {name: self._pool.compute_max_cost(name, profile) for name in models if name in owner.tariffs}
+        costs = {
+            name: self._pool.compute_max_cost(name, profile, False, True) for name in models if name in owner.tariffs
+        }
         if min(costs.values(), default=math.inf) >= error.max_amount:
             raise error
         self._options = replace(self._options, allowed_models=(model := min(costs, key=costs.__getitem__),))
@@ -57,14 +62,16 @@ class BudgetedChoice(ModelChoice):
         unlimited_models = unpriced_models if profile.max_output_tokens else models
         highest_costs = map(usage.highest_costs.get, unlimited_models, itertools.repeat(0.0))
         min_amount = amount = max([0.0, *highest_costs, *unknown_costs])
+        input_amount = 0.0
         for model in pool.get_dearest_models(models, profile):
             amount = max(amount, pool.compute_max_cost(model, profile))
             min_amount = max(min_amount, pool.compute_max_cost(model, profile, is_estimate=True))
-        return await usage.reserve_budget(caller, amount, likely_amount, bool(unknown_costs), min_amount)
+            input_amount = max(input_amount, pool.compute_input_cost(model, profile))
+        return await usage.reserve_budget(caller, amount, likely_amount, bool(unknown_costs), min_amount, input_amount)
 
-    def _compute_reservation(self, model: str) -> float:
+    def _compute_reservation(self, model: str, is_likely_output: bool = False) -> float:
         """Return what the call can cost at most, as far as that is known before its answer."""
-        cost = self._pool.compute_max_cost(model, self.profile)
+        cost = self._pool.compute_max_cost(model, self.profile, False, is_likely_output)
         if self.profile.max_output_tokens and model in self._pool.tariffs:
             return cost
         return max(cost, self._owner.usage.highest_costs.get(model, 0.0))

@@ -15,9 +15,9 @@ from fedrouter.integrations.rules.request_profile import RequestProfile
 from fedrouter.integrations.usage.costs import create_tariff
 from fedrouter.policy.table.routing_table import RoutingTable
 
-# The budget reserves this for an answer whose request sets no limit.
+# The estimate of an answer whose request sets no limit.
 _RESERVED_OUTPUT_TOKENS = 8192
-# Some clients send a huge limit to mean none. Reserving that would make every other request wait.
+# The bound of such an answer. It also replaces a huge limit, which some clients send to mean none.
 _MAX_RESERVED_OUTPUT_TOKENS = 131_072
 # This bounds the input of a model without `context_tokens`.
 _ASSUMED_CONTEXT_TOKENS = 1_048_576
@@ -99,15 +99,25 @@ class ModelPool:
         """The table's expected cost of a typical request."""
         return {name: estimate.cost for name, estimate in self.table.estimate_models(None).items()}
 
-    def compute_max_cost(self, model: str, profile: RequestProfile, is_estimate: bool = False) -> float:
+    def compute_input_cost(self, model: str, profile: RequestProfile) -> float:
+        """Return that of the estimated input without surcharges, or 0 without prices."""
+        input_tokens, tariff = min(profile.estimated_tokens, self.get_context_tokens(model)), self.tariffs.get(model)
+        return input_tokens * tariff.prices.input_price / 1e6 if tariff else 0.0
+
+    def compute_max_cost(
+        self, model: str, profile: RequestProfile, is_estimate: bool = False, is_likely_output: bool = False
+    ) -> float:
         """Return what the call can cost at the model's prices, or 0 without any.
 
         `is_estimate` takes the estimated input, and for all answers together the longest output of one.
+        Either flag takes the estimate for an answer without a limit.
         """
         max_cost = 0.0
         input_tokens = profile.estimated_tokens if is_estimate else profile.max_input_tokens
         input_tokens = min(input_tokens, self.get_context_tokens(model))
-        for output_tokens, tiers in self._get_limits(model, _get_output_shape(profile)):
+        for output_tokens, tiers in self._get_limits(
+            model, _get_output_shape(profile), is_estimate or is_likely_output
+        ):
             token_count = min(output_tokens, _MAX_RESERVED_OUTPUT_TOKENS) if is_estimate else output_tokens
             usage = TokenUsage(input_tokens, 0, token_count, service_tiers=tiers)
             max_cost = max(max_cost, compute_call_cost(usage, self.tariffs[model].prices).amount)
@@ -133,12 +143,16 @@ class ModelPool:
                 raise NoEligibleModelError("no allowed model has an endpoint at one of the client's allowed_providers")
         return select_supporting_models(models, features)
 
-    def _list_limits(self, model: str, shape: _OutputShape) -> list[tuple[int, tuple[str, ...]]]:
+    def _list_limits(
+        self, model: str, shape: _OutputShape, is_estimate: bool = False
+    ) -> list[tuple[int, tuple[str, ...]]]:
         """The provider may serve the request in the tier that it asks for, or in the standard one."""
         if model not in self.tariffs:
             return []
         (max_output_tokens, answer_count, tiers), endpoints = shape, self.endpoints_by_model[model]
         limits = max_output_tokens, *(entry.max_output_tokens for entry in endpoints if entry.max_output_tokens)
+        if not (is_estimate or max_output_tokens or all(entry.max_output_tokens for entry in endpoints)):
+            limits = *limits, self.get_context_tokens(model)
         output_tokens = answer_count * max(map(get_reserved_output_tokens, limits))
         return [(output_tokens, entry) for entry in {(), tiers, *(entry.service_tiers for entry in endpoints)}]
 

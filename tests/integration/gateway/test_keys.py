@@ -4,6 +4,7 @@ import contextlib
 import json
 import shutil
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import quote, quote_plus
 
@@ -241,6 +242,15 @@ def test_rate_limits_refuse_with_a_retry_delay(gateway, upstream):
     )
     upstream.handlers[upstream.requested_models[0]] = reply_with_json(create_chat_answer("m")[0] | {"usage": usage})
     assert [send_request(gateway, key).status_code for _ in range(2)] == [200, 429]
+
+
+def test_burst_over_the_workers_of_one_gateway_gets_one_rate_limit(services, upstream, tmp_path):
+    with run_gateway(tmp_path, services.federation, format_config(services), "--workers=2") as gateway:
+        gateway.store_option = f"--data-directory={gateway.data_directory}"
+        key = add_key(gateway, "--user=di", "--requests-per-minute=1")
+        wait_until(lambda: all(get_key_status(gateway, key) == 200 for _ in range(10)))
+        start_time, statuses = time.monotonic(), [send_request(gateway, key).status_code for _ in range(20)]
+        assert 1 <= statuses.count(200) <= 1 + (time.monotonic() - start_time) / 60
 
 
 def test_budgets_of_a_key_and_a_team_refuse_only_their_own_requests(gateway, upstream):

@@ -159,6 +159,16 @@ def test_outage_admits_only_the_lease(open_recorder, firm_store, tmp_path, monke
     asyncio.run(start_call(recorder, 5))
 
 
+@pytest.mark.xfail(strict=True, raises=RetryLaterError, reason="another worker may have spent the rest")
+def test_unspent_budget_serves_requests_throughout_an_outage(open_recorder, firm_store, monkeypatch):
+    commit_records(recorder := open_recorder(100))
+    with stop_store(firm_store):
+        wait_until(lambda: recorder.start_syncing().is_offline)
+        monkeypatch.setattr(recorder_module, "_ADMISSION_TIMEOUT_SECONDS", 0)
+        for _ in range(100):
+            recorder.append_record(create_record(asyncio.run(start_call(recorder, 0.5)), 0.5))
+
+
 @pytest.mark.parametrize("bound", [1.9, 5])
 def test_loose_bound_of_an_open_call_blocks_no_lease_during_an_outage(
     open_recorder, firm_store, tmp_path, monkeypatch, bound

@@ -13,6 +13,7 @@ from fedrouter.firm_store.keys import GatewayKey, change_keys, compute_key_diges
 from fedrouter.http.server.messages import HttpError
 from fedrouter.integrations.gateway.key_copy import KeyCopy
 from fedrouter.integrations.gateway.rate_limits import RateLimit, RateLimiter
+from fedrouter.integrations.rules.shared_map import BUCKET_SIZE, SharedMap
 
 FIXTURE_DIRECTORY = Path(__file__).parents[2] / "fixtures"
 
@@ -111,3 +112,21 @@ def test_workers_together_admit_the_limit_however_the_load_is_spread(firm_store,
     for limiter in limiters:
         limiter.set_limits([limit])
     assert asyncio.run(count_admissions()) == pytest.approx(1200, rel=0.03)
+
+
+SEPARATE_MACHINES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the store connects two machines")
+
+
+@pytest.mark.parametrize("machine_count", [1, pytest.param(2, marks=SEPARATE_MACHINES)])
+def test_workers_without_an_exchange_admit_one_rate_limit_together(tmp_path, machine_count):
+    """That is a burst between two exchanges, or an outage of the store."""
+    limits, admitted_count = [RateLimit("requests_per_minute of key:a", "requests", 60)], 0
+    machines = [SharedMap(bytearray(BUCKET_SIZE)) for _ in range(machine_count)]
+    limiters = [
+        RateLimiter(FirmStore(None, tmp_path), lambda: 5.0, machines[index % machine_count]) for index in range(4)
+    ]
+    for limiter in limiters * 100:
+        with contextlib.suppress(HttpError):
+            limiter.admit_request(limits)
+            admitted_count += 1
+    assert admitted_count == 60

@@ -16,18 +16,18 @@ from fedrouter.firm_store import conversations, usage
 from fedrouter.firm_store.core import FirmStore
 from fedrouter.firm_store.membership import SHARED_MARKER_NAME, write_marker
 from fedrouter.formats.erasure_log import create_erasure_entry
-from fedrouter.formats.usage import Turn, get_month
+from fedrouter.formats.usage import Caller, Turn, get_month
 from fedrouter.integrations.usage import joining
 from fedrouter.integrations.usage.call_log import CallLog, LogEntry, open_logs
 from fedrouter.integrations.usage.reading import list_gaps, move_earlier_usage, ship_logs
-from fedrouter.integrations.usage.recorder import UsageRecorder
+from fedrouter.integrations.usage.recorder import BudgetExhaustedError, UsageRecorder
 from fedrouter.router.erasure.follower import finish_erasures
 from fedrouter.router.erasure.log import append_erasures
 from fedrouter.router.shared_store import sent_log
 from fedrouter.router.shared_store.sent_usage import SentBatch, SentUsage, redact_sent_usage, send_missing_usage
 from tests.support.cluster import wait_until
 from tests.support.firm_store import save_store_backup
-from tests.support.usage import commit_records, create_record, list_monthly_totals, write_records
+from tests.support.usage import commit_records, create_record, list_monthly_totals, stop_store, write_records
 
 pytestmark = pytest.mark.replicated
 
@@ -57,6 +57,35 @@ def read_models(store):
     return {key: turn.model for key, turn in store.run(conversations.find_turns, [1, 2]).items()}
 
 
+def restore_in_an_outage(store, restore_store, writer):
+    with stop_store(store):
+        wait_until(lambda: writer.start_commit() and writer.is_offline)
+        restore_store()
+
+
+def test_restored_store_leases_nothing_until_its_usage_has_returned(
+    store, postgres_database_url, tmp_path, monkeypatch
+):
+    async def reserve_during_the_resend():
+        task = asyncio.ensure_future(recorder.reserve_budget(Caller(), 0.5))
+        await asyncio.to_thread(commit_records, recorder)
+        while not task.done():
+            await asyncio.to_thread(send_missing_usage, store, tmp_path, "node")
+        return await task
+
+    monkeypatch.setattr(usage, "SILENCE_SECONDS", 1)
+    restore_store = save_store_backup(postgres_database_url)
+    write_records(store, tmp_path, [create_record("d-0", 2.0)])
+    with contextlib.closing(UsageRecorder(store, tmp_path, "node")) as recorder:
+        recorder.append_record(create_record("d-1", 0.0))
+        wait_until(lambda: store.run(usage.get_writer_state, recorder.start_syncing().writer_id)[0])
+        commit_records(recorder)
+        restore_in_an_outage(store, restore_store, recorder.start_syncing())
+        recorder.set_firm_budget(1)
+        with pytest.raises(BudgetExhaustedError):
+            asyncio.run(reserve_during_the_resend())
+
+
 def test_restored_store_gets_back_its_conversations(store, postgres_database_url, tmp_path):
     with contextlib.closing(UsageRecorder(store, tmp_path, "node")) as recorder:
         recorder.append_turns([create_turn(1, "earlier")], [])
@@ -75,11 +104,7 @@ def test_turn_that_depends_on_a_prompt_returns_from_memory(store, postgres_datab
         writer = recorder.start_syncing()
         wait_until(lambda: store.run(usage.get_writer_state, writer.writer_id)[0])
         commit_records(recorder)
-        # A restore takes longer than a heartbeat, or fails one.
-        with mock.patch.object(writer, "_ship_entries", side_effect=OSError):
-            wait_until(lambda: writer.is_offline)
-            restore_store()
-            writer._has_batch_failed = True
+        restore_in_an_outage(store, restore_store, writer)
         wait_until(lambda: read_models(store).get(2))
     assert not [path for path in tmp_path.rglob("*") if path.is_file() and b"secret" in path.read_bytes()]
 

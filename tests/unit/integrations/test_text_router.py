@@ -33,6 +33,7 @@ from fedrouter.integrations.shared_memory import get_map_path
 from fedrouter.integrations.text_router import TextRouter
 from fedrouter.integrations.usage import call_log
 from fedrouter.integrations.usage import recorder as recorder_module
+from fedrouter.integrations.usage.recorder import BudgetExhaustedError
 from fedrouter.router.erasure.attempts import find_other_attempts
 from fedrouter.router.erasure.records import AuditStore
 from fedrouter.router.in_process import Router
@@ -162,6 +163,7 @@ def reserve_call(text_router, **fields):
     ("fields", "expected_tokens"),
     [
         ({"max_completion_tokens": 5000, "max_tokens": 1}, 3016 + 5000),
+        ({}, 3016 + 131_072),
         ({"max_tokens": 100_000, "n": 3}, 3016 + 300_000),
         ({"max_tokens": 1, "messages": [{"role": "user", "content": [{"type": "file"}]}]}, 2 * 1_048_576 + 1.5),
         ({"max_tokens": 1, "messages": [{"role": "user", "content": [{"type": "image_url"}]}]}, 54_032 + 1),
@@ -188,7 +190,6 @@ def test_conversation_that_the_rest_of_a_budget_keeps_on_its_model_has_the_reaso
     assert decision.model == "a" and "held_for_cache" in decision.reasons
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a request without an output limit reserves 8,192 tokens")
 def test_concurrent_answers_of_a_record_length_stay_within_a_budget(open_text_router):
     (text_router := open_text_router(1)).usage.set_firm_budget(0.1)
     (answer := Answer(CHAT_API)).usage.read_usage({"prompt_tokens": 750, "completion_tokens": 40_000})
@@ -207,10 +208,17 @@ def test_cancelled_call_with_digits_counts_at_the_providers_tokens(open_text_rou
     assert routing.records[-1].input_tokens >= 10_000
 
 
+def test_prompt_that_alone_costs_more_than_the_rest_of_a_budget_is_refused(open_text_router):
+    (text_router := open_text_router(1000)).usage.set_firm_budget(0.7)
+    with pytest.raises(BudgetExhaustedError):
+        reserve_call(text_router, max_tokens=1)  # Its 750 tokens cost 0.75.
+    assert reserve_call(text_router, max_tokens=1, messages=[{"role": "user", "content": "word " * 500}]) > 0.6
+
+
 def test_call_with_a_file_runs_beside_others_under_a_budget_below_its_bound(open_text_router):
     (text_router := open_text_router(1)).usage.set_firm_budget(1)
-    messages = [{"role": "user", "content": [{"type": "file"}]}]
-    amounts = [reserve_call(text_router, **fields) for fields in ({}, {"messages": messages}, {})]
+    messages, limit = [{"role": "user", "content": [{"type": "file"}]}], {"max_tokens": 8192}
+    amounts = [reserve_call(text_router, **fields) for fields in (limit, {"messages": messages}, limit)]
     assert amounts == pytest.approx([0.011208, 0.5, 0.011208])
 
 

@@ -6,12 +6,14 @@ import time
 
 import pytest
 
-from fedrouter.firm_store import usage
+from fedrouter.firm_store import leases, usage
 from fedrouter.formats.usage import Caller, get_month
 from fedrouter.integrations.usage import clock as clock_module
+from fedrouter.integrations.usage import recorder as recorder_module
 from fedrouter.integrations.usage.clock import UsageClock
 from fedrouter.integrations.usage.recorder import BudgetExhaustedError, UsageRecorder
 from fedrouter.router.state.shared_state import LAST_CONTACT_MS
+from tests.support.cluster import wait_until
 from tests.support.usage import commit_records, create_record, write_records
 
 DAY_SECONDS, get_true_time = 86_400, time.time
@@ -99,12 +101,8 @@ def test_time_that_the_coordinator_stated_before_a_downtime_keeps_no_month_open(
     assert_true_time(clock)
 
 
-_FAST_CLOCK_MARK = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it passes for a downtime")
-
-
-@pytest.mark.parametrize(
-    ("step_days", "is_silent"), [(-40, False), (-40, True), (40, False), pytest.param(40, True, marks=_FAST_CLOCK_MARK)]
-)
+@pytest.mark.parametrize("is_silent", [False, True])
+@pytest.mark.parametrize("step_days", [-40, 40])
 @pytest.mark.parametrize("store_url", ["sqlite"], indirect=True)
 def test_lone_gateway_that_starts_in_another_month_does_not_renew_a_spent_budget(
     firm_store, tmp_path, steps, monkeypatch, step_days, is_silent
@@ -119,3 +117,40 @@ def test_lone_gateway_that_starts_in_another_month_does_not_renew_a_spent_budget
         commit_records(recorder)
         with pytest.raises(BudgetExhaustedError):
             asyncio.run(recorder.reserve_budget(Caller(), 0.1))
+
+
+@pytest.mark.parametrize("store_url", ["sqlite"], indirect=True)
+def test_budget_is_renewed_after_a_downtime_once_the_coordinator_confirms_the_month(firm_store, tmp_path, steps):
+    def reserve_budget():
+        with contextlib.suppress(BudgetExhaustedError):
+            return asyncio.run(recorder.reserve_budget(Caller(), 0.1))
+
+    write_records(firm_store, tmp_path, [create_record("d-0", 2.0, time=int(get_true_time()) - 40 * DAY_SECONDS)])
+    firm_store.run(leases.confirm_month, get_month(get_true_time() - 40 * DAY_SECONDS), True)
+    steps.update(coordinator=-40 * DAY_SECONDS, silence=1)
+    for index in 1, 2:  # The second start finds a record of the new month.
+        with contextlib.closing(recorder := UsageRecorder(firm_store, tmp_path)):
+            recorder.set_firm_budget(1)
+            recorder.append_record(create_record(f"d-{index}", 0.0))
+            commit_records(recorder)
+            with pytest.raises(BudgetExhaustedError, match="until the coordinator confirms"):
+                asyncio.run(recorder.reserve_budget(Caller(), 0.1))
+            if index == 2:
+                steps["coordinator"] = 0
+                wait_until(reserve_budget)
+
+
+def test_request_that_waits_at_the_turn_of_a_month_gets_the_new_budget(firm_store, tmp_path, steps, monkeypatch):
+    async def reserve_twice():
+        first = await recorder.reserve_budget(Caller(), 0.6, min_amount=0.6)
+        task = asyncio.ensure_future(recorder.reserve_budget(Caller(), 0.6, min_amount=0.6))
+        await asyncio.sleep(0)
+        steps.update(dict.fromkeys(steps, 40 * DAY_SECONDS))
+        await asyncio.to_thread(wait_until, lambda: get_month(recorder.get_time()) > get_month(get_true_time()))
+        recorder.release_budget(first)
+        return await task
+
+    monkeypatch.setattr(recorder_module, "_ADMISSION_TIMEOUT_SECONDS", 30)
+    with contextlib.closing(UsageRecorder(firm_store, tmp_path)) as recorder:
+        recorder.set_firm_budget(1)
+        assert list(asyncio.run(reserve_twice()).accounts) == [(get_month(time.time()), "firm")]

@@ -14,6 +14,7 @@ from fedrouter.formats.usage import Caller
 from fedrouter.http.server.messages import RequestHead, convert_exception
 from fedrouter.integrations.gateway.key_copy import KeyCopy
 from fedrouter.integrations.gateway.rate_limits import RateLimit, RateLimiter, list_rate_limits
+from fedrouter.integrations.shared_memory import open_shared_map
 from fedrouter.router.settings import NodeSettings
 from fedrouter.router.state.version_floor import open_floors
 
@@ -48,7 +49,8 @@ class AccessControl:
 
     def __init__(self, settings: NodeSettings, token: bytes, set_budgets: Callable[[dict[str, float]], None]) -> None:
         self._copy = KeyCopy(settings.store, settings.data_directory, open_floors(settings)[1].path)
-        self.rate_limiter = RateLimiter(settings.store)
+        machine_entries = open_shared_map(settings.data_directory, "conversations")  # It has room to spare.
+        self.rate_limiter = RateLimiter(settings.store, machine_entries=machine_entries)
         self._token_digest, self._set_budgets = compute_key_digest(token), set_budgets
         self._teams: Mapping[str, Limits] = {}
         self._team_names: dict[str, str] = {}

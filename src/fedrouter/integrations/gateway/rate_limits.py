@@ -1,6 +1,7 @@
 """Rate limits that hold over all of a firm's workers, without a call to the store for a request.
 
-Each worker has a leaky bucket for each limit, and adds what the others report. See journal/gateway-keys.md.
+Each worker has a leaky bucket for each limit, and adds what the others report. A second bucket in shared memory has
+its machine's requests at once, also while the store is down. See journal/gateway-keys.md.
 """
 
 import asyncio
@@ -20,6 +21,7 @@ from fedrouter.formats.usage import UsageRecord
 from fedrouter.http.server.messages import HttpError
 from fedrouter.integrations.model_pool import get_reserved_output_tokens
 from fedrouter.integrations.rules.request_profile import RequestProfile
+from fedrouter.integrations.rules.shared_map import BUCKET_SIZE, SharedMap, compute_key
 
 Unit = Literal["requests", "tokens"]
 # A report repeats this many batches, for a worker that has missed some reports.
@@ -57,7 +59,10 @@ class RateLimiter:
     Only tokens that a call has used enter a bucket. Until then, its request holds a reservation.
     """
 
-    def __init__(self, store: FirmStore, get_time: Callable[[], float] = time.monotonic) -> None:
+    def __init__(
+        self, store: FirmStore, get_time: Callable[[], float] = time.monotonic, machine_entries: SharedMap | None = None
+    ) -> None:
+        self._machine_entries = SharedMap(bytearray(BUCKET_SIZE)) if machine_entries is None else machine_entries
         self._store, self._get_time, self._worker_id = store, get_time, secrets.token_hex(8)
         self._limits: Mapping[str, RateLimit] = {}
         # The time at which each bucket is empty.
@@ -149,7 +154,7 @@ class RateLimiter:
     def _check_buckets(self, limits: Iterable[RateLimit]) -> None:
         now = self._get_time()
         for limit in limits:
-            delay_seconds = self._empty_times.get(limit.name, now) - now + 60 / limit.amount_per_minute - 60
+            delay_seconds = self._get_empty_time(limit, now) - now + 60 / limit.amount_per_minute - 60
             if delay_seconds > 1e-6:
                 raise _create_error(limit, "is used up", delay_seconds)
 
@@ -170,7 +175,7 @@ class RateLimiter:
         now, reserved_tokens = self._get_time(), self._reserved_tokens[limit.name]
         if now < self._exchange_time + _REPORT_SECONDS:
             reserved_tokens += self._other_reserved_tokens[limit.name]
-        used_tokens = max(self._empty_times.get(limit.name, now) - now, 0) * limit.amount_per_minute / 60
+        used_tokens = (self._get_empty_time(limit, now) - now) * limit.amount_per_minute / 60
         return not reserved_tokens or used_tokens + reserved_tokens < limit.amount_per_minute
 
     async def _wait_for_room(self, limit: RateLimit) -> None:
@@ -202,10 +207,24 @@ class RateLimiter:
     def _add_own_amount(self, limit: RateLimit, amount: int, now: float) -> None:
         self._amounts[limit.name] += amount
         self._fill_bucket(limit, amount, now)
+        empty_time = self._get_machine_empty_time(limit, now) + 60 * amount / limit.amount_per_minute
+        self._machine_entries.set_value(_compute_limit_key(limit), int(min(1e9 * max(empty_time, now), 2**63)), now)
+
+    def _get_empty_time(self, limit: RateLimit, now: float) -> float:
+        return max(self._empty_times.get(limit.name, now), self._get_machine_empty_time(limit, now))
+
+    def _get_machine_empty_time(self, limit: RateLimit, now: float) -> float:
+        """Of two simultaneous updates one can be lost, and then arrives only through the store."""
+        entry = self._machine_entries.get_entry(_compute_limit_key(limit))
+        return max(entry[0] / 1e9, now) if entry else now
 
     def _fill_bucket(self, limit: RateLimit, amount: int, now: float) -> None:
         start_time = max(self._empty_times.get(limit.name, now), now)
         self._empty_times[limit.name] = start_time + 60 * amount / limit.amount_per_minute
+
+
+def _compute_limit_key(limit: RateLimit) -> int:
+    return compute_key(f"{limit.amount_per_minute} {limit.name}")
 
 
 def _create_error(limit: RateLimit, cause: str, delay_seconds: float) -> HttpError:

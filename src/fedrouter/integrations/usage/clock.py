@@ -40,6 +40,10 @@ class UsageClock:
             return now - offset + self._reference_offset if self._has_store_time else now
         return now - offset + min(offset, self._reference_offset, key=lambda own: abs(own - self._coordinator_offset))
 
+    def get_coordinator_month(self) -> str:
+        """Return that of its last reply, which can precede this process."""
+        return get_month(self._coordinator_time_ms / 1000)
+
     def read_other_clocks(self) -> None:
         """Call this about once a second, in a thread that may block."""
         with contextlib.suppress(OSError):

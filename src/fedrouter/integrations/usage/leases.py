@@ -59,7 +59,7 @@ class Reservation(msgspec.Struct, eq=False, gc=False):
 
     `likely_amount` replaces the scope's dearest call as the estimate of a last call, if it is lower. A refusal sets
     `max_amount`, below which a call may still be admitted, and `max_output_tokens` to the scopes' longest answer.
-    `min_amount` is the cost of the estimated input and the output limit.
+    `min_amount` is the cost of the estimated input and the output limit, and `input_amount` that of the input alone.
     With `is_unknown`, nothing bounds the cost, so `amount` rises to the dearest call of any writer.
     """
 
@@ -71,6 +71,7 @@ class Reservation(msgspec.Struct, eq=False, gc=False):
     is_held: bool = False
     is_unknown: bool = False
     min_amount: float = math.inf
+    input_amount: float = 0.0
     likely_amount: float = math.inf
     max_amount: float = 0.0
     max_output_tokens: int = 0
@@ -269,11 +270,15 @@ def _compute_held_amount(reservation: Reservation, max_cost: float) -> float:
     return max(min(max_cost, max_amount), highest_cost * reservation.is_unknown)
 
 
+def _get_likely_cost(account: _Account, reservation: Reservation) -> float:
+    return max(account.highest_cost, reservation.input_amount)
+
+
 def _compute_offline_claim(account: _Account, reservation: Reservation) -> float:
     """Return what the lease must cover beyond `account.reserved`. An overdraft counts as the scope's dearest call."""
     if account.overdraft is None:
-        return min(reservation.amount, account.highest_cost or math.inf)
-    return reservation.amount - max(account.overdraft.amount - account.highest_cost, 0.0)
+        return min(reservation.amount, _get_likely_cost(account, reservation) if account.highest_cost else math.inf)
+    return reservation.amount - max(account.overdraft.amount - _get_likely_cost(account, account.overdraft), 0.0)
 
 
 def _record_overdraft(reservation: Reservation) -> None:
@@ -296,7 +301,7 @@ def _compute_max_amount(account: _Account, state: ScopeState) -> float:
 
 def _compute_needed_room(account: _Account, reservation: Reservation) -> float:
     """Return the least room in which the call is admitted, if it runs alone."""
-    likely_amount = min(reservation.amount, account.highest_cost, reservation.likely_amount)
+    likely_amount = min(reservation.amount, _get_likely_cost(account, reservation), reservation.likely_amount)
     return max(likely_amount - _TOLERANCE_SHARE * account.limit, 0.0) if account.limit < math.inf else 0.0
 
 

@@ -40,6 +40,7 @@ _MAX_BUDGET_AGE_SECONDS = 600
 _FIRST_SYNC_TIMEOUT_SECONDS = 2.0
 _ADMISSION_INTERVAL_SECONDS = 0.05
 _ADMISSION_TIMEOUT_SECONDS = 60.0
+_CONTENTION_CAUSE = "calls in progress may spend the rest; a call with an output limit reserves less"
 
 _process_id = os.getpid()  # Reading it for each call would cost 7 system calls a request.
 _logger = logging.getLogger(__name__)
@@ -74,6 +75,8 @@ class UsageRecorder:
         self._firm_budget: float | None = None
         self._firm_limits: Mapping[str, float] = {}
         self._other_limits: Mapping[str, float] = {}
+        self._confirmed_month = ""
+        self._carried_spend: Mapping[str, float] = {}
         self._active_writer: Writer | None = None
         self._process_id, self._start_mutex = _process_id, threading.Lock()
         self.budget_cost_weight, self.has_budget = 0.0, False
@@ -91,7 +94,7 @@ class UsageRecorder:
         self._other_limits, self.has_budget = dict(limits), bool(limits or self._firm_limits)
         if (writer := self._active_writer) is not None and self._process_id == _process_id:
             with writer.mutex:
-                writer.leases.set_limits({**self._other_limits, **self._firm_limits})
+                writer.leases.set_limits(self._compute_limits())
 
     def has_budget_for(self, caller: Caller) -> bool:
         """A firm's budget that is no ceiling counts too."""
@@ -125,7 +128,7 @@ class UsageRecorder:
 
     async def reserve_budget(
         self, caller: Caller, amount: float, likely_amount: float = math.inf, is_unknown: bool = False,
-        min_amount: float = math.inf,
+        min_amount: float = math.inf, input_amount: float = 0.0,
     ) -> Reservation | None:  # fmt: skip
         """Return once the caller's budgets cover `amount`, or raise BudgetExhaustedError.
 
@@ -134,22 +137,26 @@ class UsageRecorder:
         if not self.has_budget:
             return None
         writer, start_time = self.start_syncing(), time.monotonic()
-        with writer.mutex:
-            reservation = writer.leases.create_reservation(get_month(self.get_time()), caller.list_scopes(), amount)
-            reservation.likely_amount, reservation.is_unknown = likely_amount, is_unknown
-            reservation.min_amount = min_amount
-            verdict = writer.leases.request_reservation(reservation, start_time, not writer.can_renew())
-        attempt_index = 0
+        reservation, month, attempt_index = None, "", 0
         try:
-            while verdict is not Verdict.GRANTED:
+            while True:
+                with writer.mutex:
+                    # The leases of a month that ends during the wait are no longer renewed.
+                    if month != (month := get_month(self.get_time())) or reservation is None:
+                        if reservation is not None:
+                            writer.leases.release_reservation(reservation)
+                        reservation = writer.leases.create_reservation(month, caller.list_scopes(), amount)
+                        reservation.likely_amount, reservation.is_unknown = likely_amount, is_unknown
+                        reservation.min_amount, reservation.input_amount = min_amount, input_amount
+                    verdict = writer.leases.request_reservation(reservation, time.monotonic(), not writer.can_renew())
+                if verdict is Verdict.GRANTED:
+                    break
                 self._check_admission(writer, reservation, attempt_index > 0, time.monotonic() - start_time)
                 if attempt_index % 2 or not writer.can_renew():
                     await asyncio.sleep(_ADMISSION_INTERVAL_SECONDS)
                 else:
                     await writer.wait_for_commit(writer.start_commit())
                 attempt_index += 1
-                with writer.mutex:
-                    verdict = writer.leases.request_reservation(reservation, time.monotonic(), not writer.can_renew())
         except BaseException:
             self.release_budget(reservation)
             raise
@@ -243,7 +250,7 @@ class UsageRecorder:
         with self._start_mutex:
             if self._active_writer is None:
                 writer = Writer(self._store, self._data_directory, self._node_name, self.get_time)
-                writer.leases.set_limits({**self._other_limits, **self._firm_limits})
+                writer.leases.set_limits(self._compute_limits())
                 self._reservations: dict[str, Reservation] = {}
                 # The cost of this process's records, and that at which the firm's budget is spent in a given month.
                 self._recorded_cost, self._spent_point = 0.0, ("", math.inf)
@@ -258,9 +265,31 @@ class UsageRecorder:
                 self._active_writer = writer
             return self._active_writer
 
+    def _compute_limits(self) -> dict[str, float]:
+        limits = {**self._other_limits, **self._firm_limits}
+        return {scope: max(limit - self._carried_spend.get(scope, 0.0), 0.0) for scope, limit in limits.items()}
+
+    def _confirm_month(self, writer: Writer) -> None:
+        """A lone gateway cannot tell a fast clock at its start from a downtime, so only the coordinator renews budgets.
+
+        Until then, the last confirmed month's spend counts too. After that, the uptime confirms each later month.
+        """
+        if self._store.is_shared or (month := get_month(self.get_time())) == self._confirmed_month:
+            return
+        is_confirmed = bool(self._confirmed_month) or month <= self._clock.get_coordinator_month()
+        spend = self._store.run(leases.confirm_month, month, is_confirmed)
+        self._confirmed_month = month if spend is None else ""
+        if (spend or {}) != self._carried_spend:
+            with writer.mutex:
+                self._carried_spend = spend or {}
+                writer.leases.set_limits(self._compute_limits())
+
     def _check_admission(self, writer: Writer, reservation: Reservation, has_asked: bool, seconds: float) -> None:
         scope = reservation.scope
-        budget = f"monthly_budget={writer.leases.limits.get(scope)}" + f" of scope={scope!r}" * (scope != FIRM_SCOPE)
+        limit = self._firm_limits.get(scope, self._other_limits.get(scope))
+        budget = f"monthly_budget={limit}" + f" of scope={scope!r}" * (scope != FIRM_SCOPE)
+        if scope in self._carried_spend:
+            budget += ", less an earlier month's spend until the coordinator confirms this machine's clock,"
         if reservation.verdict is Verdict.SPENT:
             error = BudgetExhaustedError(f"{budget} is spent")
             if reservation.is_refused_for_lost_leases():
@@ -269,7 +298,7 @@ class UsageRecorder:
             raise error
         if has_asked and seconds >= _ADMISSION_TIMEOUT_SECONDS:
             is_offline = not (writer.can_renew() and writer.may_lease)
-            cause = "the firm store cannot renew its lease" if is_offline else "calls in progress may spend the rest"
+            cause = "the firm store cannot renew its lease" if is_offline else _CONTENTION_CAUSE
             raise RetryLaterError(
                 f"{budget} admitted no request within {_ADMISSION_TIMEOUT_SECONDS:g} s: {cause}",
                 "usage_failed" if is_offline else "budget_reserved",
@@ -282,6 +311,8 @@ class UsageRecorder:
             with supervisor.guard_step("sync"):
                 self._check_spent_point()
                 self._clock.read_other_clocks()
+                with supervisor.guard_step("confirm_month"):
+                    self._confirm_month(writer)
                 self._recover_logs(writer)
                 writer.commit_now()
                 self._update_weight()

@@ -15,7 +15,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from fedrouter.errors import FedRouterError, RetryLaterError
-from fedrouter.firm_store import leases, usage
+from fedrouter.firm_store import leases, usage, usage_resending
 from fedrouter.firm_store.core import FirmStore, RejectedValueError
 from fedrouter.formats.erasure_log import ErasedSet
 from fedrouter.formats.usage import Turn, UsageRecord, get_month
@@ -66,6 +66,7 @@ class Writer:
         self._is_renewal_due = self._has_renewal_failed = False
         self._heartbeat_time, self._start_time = -math.inf, get_time()
         self._confirmed_sequence, self._has_batch_failed = 0, False  # Of the last heartbeat.
+        self._resend_start_time = self._resend_deadline = -math.inf
         self._snapshot_state: object = None
         # A reply that ends before a shared store has its turn lets the conversation change its model. So it outwaits
         # both attempts of a commit, and a store that is only slow does not pass for a failed one.
@@ -253,9 +254,21 @@ class Writer:
             with self.mutex:
                 self._pending_turns.extendleft(reversed(self._sent_turns))
             self._sent_turns.clear()
+            self._resend_start_time = time.monotonic()
             if self._sent_usage:
                 self._sent_usage.append_batch(SentBatch(self.writer_id, loss_sequence=sequence))
+        if sequence and self._sent_usage:
+            self._resend_deadline = time.monotonic() + usage.MAX_RESEND_SECONDS
         self._has_batch_failed = False
+
+    def _is_resend_pending(self) -> bool:
+        """A restored store would lease what is already spent. Each running writer lists its loss within the silence."""
+        if (now := time.monotonic()) >= self._resend_deadline:
+            return False
+        if now < self._resend_start_time + usage.SILENCE_SECONDS or self._store.run(usage_resending.is_resend_pending):
+            return True
+        self._resend_deadline = -math.inf
+        return False
 
     def _store_batch(self, batch: usage.Batch, sequence: int, is_complete: bool) -> None:
         self._has_batch_failed = True
@@ -303,7 +316,7 @@ class Writer:
 
         self._is_renewal_due = is_committed = False
         try:
-            if self.leases.has_accounts():
+            if self.leases.has_accounts() and not self._is_resend_pending():
                 self._store.run(leases.renew_leases, self.writer_id, list_due_keys, decide_leases)
             is_committed = True
         finally:
