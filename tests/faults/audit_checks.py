@@ -4,14 +4,12 @@ from collections import Counter
 
 import numpy as np
 
-from tests.faults.decision_checks import HARMLESS_KINDS, get_answered_decisions
+from tests.faults.decision_checks import get_answered_decisions
 from tests.faults.decision_file import parse_decision_id
 from tests.faults.history import (
     DECISION_DTYPE,
     ERASED_QUERY_INDEX,
     GATEWAY_REGION,
-    Completion,
-    Fault,
     Feedback,
     FeedbackRefusal,
     NodeErasure,
@@ -21,10 +19,6 @@ from tests.faults.node_requests import RAW_BATCH_ROW_COUNT
 from tests.faults.replay_checks import FULL_DISK_KINDS, compare_decisions
 from tests.faults.timeline import group_by, overlaps_fault, split_streams
 
-# A power loss takes one second of unfinished calls, and those written during one flush.
-_SYNC_INTERVAL_SECONDS, _FLUSH_SECONDS = 1, 0.5
-# This bound includes the time in which other faults may have stopped the node.
-_MAX_UNFLUSHED_SECONDS = 10
 # Of a full log, these segments may be missing or older than a deleted record: the one deleted last, one for each of two
 # workers, and the size of all headers. A segment has 1/64 of the capacity, and its last batch can exceed that.
 _SLACK_SEGMENT_COUNT, _SEGMENTS_PER_LOG = 4, 64
@@ -134,21 +128,6 @@ def _get_rotation_time(history, node_name, streams):
     return times[-count] if count < len(times) else -np.inf
 
 
-def _is_unflushed(history, node_name, decisions):
-    """Return whether a power loss followed each decision within one flush interval. A stopped node flushes nothing."""
-    faults = [fault for fault in history.get_events(Fault) if fault.target == node_name]
-    is_unflushed = np.zeros(len(decisions), bool)
-    for loss in (fault for fault in faults if fault.kind == "power_loss"):
-        running_seconds = loss.start_time - decisions["end_time"]
-        for fault in faults:
-            if fault.kind not in HARMLESS_KINDS and fault.end_time <= loss.start_time:
-                running_seconds -= np.maximum(fault.end_time - np.maximum(fault.start_time, decisions["end_time"]), 0)
-        is_recent = running_seconds <= _SYNC_INTERVAL_SECONDS + _FLUSH_SECONDS
-        is_recent &= loss.start_time - decisions["end_time"] <= _MAX_UNFLUSHED_SECONDS
-        is_unflushed |= is_recent & (decisions["start_time"] <= loss.end_time)
-    return is_unflushed
-
-
 def check_feedback_is_stored_once(history):
     feedback_by_node = group_by(history.get_events(Feedback), "node_name")
     for node_name, states in group_by(history.get_events(NodeState), "node_name").items():
@@ -171,11 +150,7 @@ def check_feedback_is_accepted(history):
 
 
 def check_answers_are_billed_once(history):
-    """Each answer of a gateway or the plug-in has a usage record, and counts once toward the budget.
-
-    A stream that a power loss has cut may lack it.
-    """
-    closed_times = [event.start_time for event in history.get_events(Completion) if event.ending == "closed"]
+    """Each answer of a gateway or the plug-in has a usage record, and counts once toward the budget."""
     answered_by_name = get_answered_decisions(history)
     for node_name, states in group_by(history.get_events(NodeState), "node_name").items():
         if any(state.billed_count != len(set(state.billed_ids)) for state in states):
@@ -183,7 +158,6 @@ def check_answers_are_billed_once(history):
         billed_ids = {parse_decision_id(decision_id) for state in states for decision_id in state.billed_ids}
         answers = answered_by_name[node_name][answered_by_name[node_name]["region"] == GATEWAY_REGION]
         is_valid = np.array([key in billed_ids for key in answers[["stream", "sequence"]].tolist()], bool)
-        is_valid |= np.isin(answers["start_time"], closed_times) & _is_unflushed(history, node_name, answers)
         if not is_valid.all():
             yield f"{node_name}: {(~is_valid).sum()} answers have no usage record: {answers[~is_valid][0]}"
 

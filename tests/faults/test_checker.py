@@ -145,7 +145,6 @@ VALID_CHANGES = example_closed_loop.VALID_CHANGES | {
     ),
     "rotated key": lambda h: h.add_table(30, 40, 20, cause="rotate-key", private_key=SUCCESSOR_KEY),
     "rotated audit log": lambda h: h.rotate_audit_record(capacity=4),
-    "usage of a stream that a power loss has cut": lambda h: h.lose_usage_record("power_loss", is_cut=True),
     "counter ID after a reboot": lambda h: (
         h.add_fault("node-0", "reboot"),
         h.add_tool_exchange("c", has_unique_id=False),
@@ -275,6 +274,7 @@ VIOLATIONS = example_closed_loop.VIOLATIONS | {
         lambda h: h.lose_usage_record("full_disk_kill"),
         lambda h: h.lose_usage_record("full_disk_kill_child"),
         lambda h: h.lose_usage_record("kill", is_cut=True),
+        lambda h: h.lose_usage_record("power_loss", is_cut=True),
     ],
     "check_only_pool_changes_alter_the_pool": [
         lambda h: h.add_table(30, 40, 20, cause="republish 10", models=parse_model_pool(("a", "b", "d"))),

@@ -12,6 +12,11 @@ from tests.support.mock_upstream import DONE_EVENT, encode_chunk, encode_typed_e
 
 BYTES_PER_TOKEN, TOKENS_PER_FILE = 3, 20_000
 JUDGE_MODEL, JUDGE_SCORE, JUDGE_OUTPUT_TOKENS = "judge", 0.75, 20
+FILE_PARTS = {
+    "chat/completions": {"type": "file", "file": {"file_id": "f"}},
+    "responses": {"type": "input_file", "file_id": "f"},
+    "messages": {"type": "document", "source": {"type": "file", "file_id": "f"}},
+}
 _DIRECTIVE_PATTERN = re.compile(rb"request=(\w+) output=(\d+)")
 _ANSWER_SECONDS = 0.15
 
@@ -33,6 +38,11 @@ def format_directive(request_id, output_tokens):
     return f"request={request_id} output={output_tokens}"
 
 
+def count_input_tokens(fields, tokens_per_file):
+    prompt = json.dumps(fields.get("messages") or fields["input"])
+    return len(prompt) // BYTES_PER_TOKEN + tokens_per_file * prompt.count('"file_id"')
+
+
 class BillingProvider:
     """`prices` has each model's USD per million input and output tokens."""
 
@@ -49,8 +59,7 @@ class BillingProvider:
         output_tokens = int(output_tokens) * fields.get("n", 1)
         if model == JUDGE_MODEL:
             text, output_tokens = json.dumps({"score": JUDGE_SCORE}), JUDGE_OUTPUT_TOKENS
-        prompt = json.dumps(fields.get("messages") or fields["input"])
-        input_tokens = len(prompt) // BYTES_PER_TOKEN + TOKENS_PER_FILE * prompt.count('"file_id"')
+        input_tokens = count_input_tokens(fields, TOKENS_PER_FILE)
         input_cost, output_cost = (
             input_tokens * self.prices[model][0] / 1e6,
             output_tokens * self.prices[model][1] / 1e6,
@@ -58,7 +67,7 @@ class BillingProvider:
         charge = Charge(request_id.decode(), model, input_tokens, output_tokens, input_cost, input_cost + output_cost)
         self.charges.append(charge)
         self.last_call_time = time.monotonic()
-        reply, *parts = _ENCODERS[request.url.name](charge, text)
+        reply, *parts = ENCODERS[request.url.name](charge, text)
         await (response := web.StreamResponse(headers={"content-type": "application/json"})).prepare(request)
         start, end = parts if fields.get("stream") else (b" ", json.dumps(reply).encode())
         await response.write(start)
@@ -96,4 +105,4 @@ def _encode_messages(charge, text):
     return reply, events, end + encode_typed_event("message_stop")
 
 
-_ENCODERS = {"completions": _encode_chat, "responses": _encode_responses, "messages": _encode_messages}
+ENCODERS = {"completions": _encode_chat, "responses": _encode_responses, "messages": _encode_messages}

@@ -5,6 +5,8 @@ Usage: python -m tests.faults.firm.callers SETTINGS_FILE PROCESS_INDEX. It ends 
 
 import asyncio
 import itertools
+import math
+import operator
 import random
 import signal
 import sys
@@ -17,6 +19,7 @@ import uvloop
 
 from fedrouter.cluster.info import RouterInfo
 from fedrouter.formats.identifiers import get_short_decision_id
+from tests.faults.firm.billing_provider import FILE_PARTS
 from tests.faults.firm.history import Call, Grade
 from tests.faults.firm.provider import OUTPUT_TOKENS, create_answer_message, format_directive
 from tests.faults.history import HistoryWriter
@@ -30,7 +33,14 @@ ROTATING_USER, ROTATED_KEYS_FILE_NAME = "rotating", "rotated-keys.json"
 RESTRICTED_CLIENT = "restricted-client"
 MIN_PROMPT_SIZE = 6000
 _TIMEOUT_SECONDS = 120
-_CALLS_PER_SESSION = 1.8
+# The weights of the kinds of session, and their mean numbers of calls.
+_SESSION_WEIGHTS, _SESSION_CALL_COUNTS = (25, 15, 20, 16, 12, 12, 8, 6), (1, 2, 4, 1, 1, 1, 1, 1)
+_CALLS_PER_SESSION = sum(map(operator.mul, _SESSION_WEIGHTS, _SESSION_CALL_COUNTS)) / sum(_SESSION_WEIGHTS)
+CHAT_PATH, PATHS = "chat/completions", tuple(FILE_PARTS)
+# The keys of a team have one kind of call, so that no budget ends with a call of a record cost.
+LIMITED_TEAM_SIZE = 3
+# A limited key lasts about 5 s, so that budgets run out during every kind of fault.
+KEY_CALLS_PER_RATE = 0.4
 _TOOLS = [{"type": "function", "function": {"name": "search", "parameters": {"type": "object"}}}]
 _TRANSPORT_ERRORS = (aiohttp.ClientError, TimeoutError)
 
@@ -43,7 +53,8 @@ class Key(msgspec.Struct):
 
 
 class LoadSettings(msgspec.Struct, kw_only=True):
-    """The rates are those of one process. `limited_keys` are used in order, each until its budget is spent.
+    """The rates are those of one process. `limited_keys` are used in order, each until its budget is spent,
+    or until it has had far more requests than that buys.
 
     `restricted_key` may use only the last stable model.
     """
@@ -70,6 +81,7 @@ class Callers:
         self._writer = HistoryWriter(Path(settings.history_directory, f"callers-{process_index}"))
         self._rng = random.Random(f"{settings.seed} {process_index}")
         self._gateways, self._limited_index = itertools.cycle(settings.gateways), 0
+        self._limited_call_count = 0
         self._request_ids = (f"{self._rng.getrandbits(80):020x}" for _ in itertools.count())
 
     async def run_sessions(self, stop_event):
@@ -80,7 +92,7 @@ class Callers:
             while not stop_event.is_set():
                 due_time += self._rng.expovariate(self._settings.requests_per_second / _CALLS_PER_SESSION)
                 await asyncio.sleep(due_time - time.monotonic())
-                tasks.create_task(self._rng.choices(sessions, (25, 15, 20, 16, 12, 12, 8, 6))[0]())
+                tasks.create_task(self._rng.choices(sessions, _SESSION_WEIGHTS)[0]())
                 tasks.create_task(self._route_query())
 
     def _draw_labels(self):
@@ -91,19 +103,41 @@ class Callers:
         size = size or min(int(MIN_PROMPT_SIZE * self._rng.paretovariate(1.3)), self._settings.max_prompt_size)
         return f"Review contract {self._rng.getrandbits(60)}. ".ljust(40) + "The lessee pays. " * (size // 17 - 8)
 
-    async def _run_chat(self, key=None, model="", size=None):
+    def _draw_shape(self):
+        return {
+            "path": self._rng.choice(PATHS), "has_file": self._rng.random() < 0.15,
+            "is_cancelled": self._rng.random() < 0.1, "stated_tokens": self._rng.choice((None,) * 6 + (0, 1, 30_000)),
+        }  # fmt: skip
+
+    async def _run_chat(self, key=None, model="", size=None, **fields):
         key, message = (
             key or self._rng.choice(self._settings.keys),
             {"role": "user", "content": self._draw_prompt(size)},
         )
-        return (await self._send_turn(key, self._draw_labels(), [message], required_model=model))[0]
+        fields = self._draw_shape() | fields
+        return (await self._send_turn(key, self._draw_labels(), [message], required_model=model, **fields))[0]
 
     async def _spend_budget(self):
-        """One in five requests returns to a key whose budget is spent."""
+        """One in five requests returns to a key whose budget is spent.
+
+        Only the calls with a file are cancelled, because a gateway never learns what another cancelled call has cost.
+        """
         index = self._rng.randint(0, self._limited_index) if self._rng.random() < 0.2 else self._limited_index
-        call = await self._run_chat(self._settings.limited_keys[index], size=MIN_PROMPT_SIZE)
+        self._limited_call_count += index == self._limited_index
+        if self._limited_call_count > 3 * KEY_CALLS_PER_RATE * self._settings.requests_per_second + 30:
+            self._advance_limited_key()
+        models, group_index = self._settings.stable_models, index // LIMITED_TEAM_SIZE
+        fields = {"has_file": True} if group_index % 4 == 1 else {"has_file": False, "is_cancelled": False}
+        # Calls near the end of a budget run one at a time, so only short ones reach 402 soon.
+        fields["stream_seconds"] = self._settings.stream_seconds if group_index % 4 == 2 else 1
+        key, model = self._settings.limited_keys[index], models[group_index % len(models)]
+        call = await self._run_chat(key, model, MIN_PROMPT_SIZE, **fields)
         if call.is_over_budget() and index == self._limited_index:
-            self._limited_index = min(index + 1, len(self._settings.limited_keys) - 1)
+            self._advance_limited_key()
+
+    def _advance_limited_key(self):
+        self._limited_index = min(self._limited_index + 1, len(self._settings.limited_keys) - 1)
+        self._limited_call_count = 0
 
     async def _probe_block(self):
         await self._run_chat(model=self._rng.choice(self._settings.blockable_models))
@@ -136,26 +170,30 @@ class Callers:
         key, labels = self._rng.choice(self._settings.keys), self._draw_labels()
         messages = [{"role": "user", "content": self._draw_prompt()}]
         fields = {"required_model": self._rng.choice(self._settings.stable_models)}
+        path = CHAT_PATH if kind == "tool_result" else self._rng.choice(PATHS)
         for index in range(turn_count):
             calls_tool = kind == "tool_result" and index < turn_count - 1
-            call, messages = await self._send_turn(key, labels, messages, calls_tool, **fields)
+            call, messages = await self._send_turn(key, labels, messages, calls_tool, path=path, **fields)
             if not call.is_complete:
                 return
             role = {"role": "tool", "tool_call_id": f"call_{call.request_id}"} if calls_tool else {"role": "user"}
             messages += [create_answer_message(call.request_id, calls_tool), role | {"content": "Go on."}]
             fields = {"kind": kind, "previous_id": call.request_id}
 
-    async def _send_turn(self, key, labels, messages, calls_tool=False, kind="chat", **fields):
+    async def _send_turn(
+        self, key, labels, messages, calls_tool=False, kind="chat", path=CHAT_PATH, stream_seconds=None, **fields
+    ):
         """Return the last call and its messages. Like a load balancer, try the next gateway after no reply."""
+        stream_seconds = min(stream_seconds or math.inf, self._settings.stream_seconds)
         first_index = self._settings.gateways.index(next(self._gateways))
         for gateway in self._settings.gateways[first_index:] + self._settings.gateways[:first_index]:
-            request_id, seconds = next(self._request_ids), self._rng.uniform(0, 2 * self._settings.stream_seconds)
+            request_id, seconds = next(self._request_ids), self._rng.uniform(0, 2 * stream_seconds)
             content = f"{messages[-1]['content']} {format_directive(request_id, seconds, calls_tool)}"
             sent_messages, is_stream = [*messages[:-1], messages[-1] | {"content": content}], self._rng.random() < 0.8
-            body = {"model": "auto", "messages": sent_messages, "max_tokens": OUTPUT_TOKENS, "stream": is_stream}
+            body = _create_body(path, sent_messages, fields.get("has_file")) | {"stream": is_stream}
             body |= {"tools": _TOOLS} if calls_tool or kind == "tool_result" else {}
             # The quality limit of long prompts would end a poor model's conversation.
-            body["fedrouter"] = {"cost_weight": 10, "max_quality_loss": 1}
+            body["fedrouter"] = {"cost_weight": 10, "max_quality_loss": 1, "input_tokens": fields.get("stated_tokens")}
             body["fedrouter"] |= {"allowed_models": [model]} if (model := fields.get("required_model")) else {}
             headers = {"authorization": f"Bearer {key.key}"}
             if self._rng.random() < 0.5:
@@ -163,7 +201,7 @@ class Callers:
             else:
                 headers |= {f"x-fedrouter-{name}": value for name, value in labels.items()}
             call, decision = await self._send_call(
-                gateway, "/v1/chat/completions", headers, body, request_id=request_id, kind=kind, user=key.user,
+                gateway, f"/v1/{path}", headers, body, request_id=request_id, kind=kind, user=key.user,
                 team=key.team, is_stream=is_stream, prompt_size=len(sent_messages[0]["content"]), **labels, **fields,
                 key_id=key.key_id * (key.user == ROTATING_USER),
             )  # fmt: skip
@@ -181,9 +219,9 @@ class Callers:
         fields = {"request_id": next(self._request_ids), "kind": "route", "required_model": model, **labels}
         await self._send_call(router, "/v1/route", {"authorization": f"Bearer {router.token}"}, body, **fields)
 
-    async def _send_call(self, node, path, headers, body, **fields):
+    async def _send_call(self, node, path, headers, body, is_cancelled=False, **fields):
         """Record the call, and return it with its decision."""
-        fields, decision = fields | {"start_time": time.monotonic(), "node": node.name}, None
+        fields, decision = fields | {"start_time": time.monotonic(), "node": node.name, "path": path}, None
         try:
             async with self._http.post(node.url + path, data=msgspec.json.encode(body), headers=headers) as response:
                 fields["status"] = response.status
@@ -194,6 +232,10 @@ class Callers:
                         fields["error"] = _describe_error(reply)
                     elif decision is None and (decision := reply if "region" in reply else reply.get("fedrouter")):
                         fields |= _get_decision_fields(decision)
+                        if is_cancelled and body["stream"]:
+                            fields["is_cancelled"] = True
+                            response.close()
+                            break
         except _TRANSPORT_ERRORS as error:
             fields["error"] = type(error).__name__
         self._writer.record_event(call := Call(**fields, end_time=time.monotonic()))
@@ -221,6 +263,15 @@ class Callers:
                 await asyncio.sleep(1)
 
 
+def _create_body(path, messages, has_file):
+    is_responses = path == "responses"
+    if has_file:
+        text = {"type": "input_text" if is_responses else "text", "text": messages[0]["content"]}
+        messages = [messages[0] | {"content": [text, FILE_PARTS[path]]}, *messages[1:]]
+    names = ("input", "max_output_tokens") if is_responses else ("messages", "max_tokens")
+    return {"model": "auto", names[0]: messages, names[1]: OUTPUT_TOKENS}
+
+
 async def _read_replies(response):
     """Yield the JSON body or each event, and then None if the reply is whole."""
     if response.content_type != "text/event-stream":
@@ -229,7 +280,8 @@ async def _read_replies(response):
         return
     async for line in response.content:
         if line.startswith(b"data: ") and line.endswith(b"\n"):
-            yield None if line.startswith(b"data: [DONE]") else msgspec.json.decode(line[6:])
+            event = None if line.startswith(b"data: [DONE]") else msgspec.json.decode(line[6:])
+            yield None if event is None or event.get("type") in ("response.completed", "message_stop") else event
 
 
 def _describe_error(reply):

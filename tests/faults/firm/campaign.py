@@ -28,26 +28,43 @@ from fedrouter.formats.files import create_private_directory
 from fedrouter.simulation.model_server import create_embedder_settings
 from fedrouter.simulation.world import create_world
 from tests.faults.file_systems import mount_data_directories
-from tests.faults.firm.callers import MIN_PROMPT_SIZE, RESTRICTED_CLIENT, Key, LoadSettings
+from tests.faults.firm.billing_provider import BYTES_PER_TOKEN
+from tests.faults.firm.callers import (
+    KEY_CALLS_PER_RATE,
+    LIMITED_TEAM_SIZE,
+    MIN_PROMPT_SIZE,
+    RESTRICTED_CLIENT,
+    Key,
+    LoadSettings,
+)
 from tests.faults.firm.checker import print_report
-from tests.faults.firm.faults import FirmFaultInjector, FirmProcessControl, get_floor_directory, record_disk_stalls
+from tests.faults.firm.faults import (
+    MONTH_TURN_FAULT,
+    FirmFaultInjector,
+    FirmProcessControl,
+    get_floor_directory,
+    record_disk_stalls,
+)
 from tests.faults.firm.final_state import read_final_state, read_grade_rows
 from tests.faults.firm.history import JUDGE_MODEL, FirmSetup
 from tests.faults.firm.operations import Operations
-from tests.faults.firm.provider import OUTPUT_TOKENS, PRICES, compute_cost
+from tests.faults.firm.provider import OUTPUT_TOKENS, assign_prices, compute_cost
 from tests.faults.firm.store_proxy import StoreProxy
 from tests.faults.history import HistoryWriter
 from tests.faults.processes import create_trigger_environment
 from tests.support.cluster import wait_until
 from tests.support.gateway import format_toml
 
-FULL_LOAD = {"requests_per_second": 300.0, "stream_seconds": 7.5, "workers": 4, "caller_processes": 3}
+# A fifth of the requests are probes that get a refusal, and faults cut others short.
+FULL_LOAD = {"requests_per_second": 420.0, "stream_seconds": 7.5, "workers": 4, "caller_processes": 3}
+MIN_FULL_LOAD = {"provider_calls_per_second": 300, "mean_open_streams": 1500}
 # 40 days pass the turn of a month, and the retention of audit and usage records.
 _CLOCK_OFFSETS_SECONDS = [*(days * 86400 for days in (-40, 40, -2, 2)), -30, 30]
 _MODEL_COUNT, _STABLE_MODEL_COUNT, _LOG_ROW_COUNT, _WORLD_FIRM_COUNT = 5, 3, 1000, 2
+_CONTEXT_TOKENS = 200_000
 _LIMITED_USERS = [f"limited-{index}" for index in range(150)]
 # Its budget is spent during the third key's.
-_LIMITED_TEAM, _LIMITED_TEAM_SIZE = "limited-team", 3
+_LIMITED_TEAM = "limited-team"
 
 
 @contextlib.contextmanager
@@ -62,11 +79,11 @@ def run_process(*command):
 
 
 def write_log(directory, world, embedding_space):
-    """All models have the provider's prices, so none is cheaper than another one's prompt cache."""
     queries, rows = world.sample_queries(0, _LOG_ROW_COUNT), np.arange(_LOG_ROW_COUNT)
-    model_indices, input_tokens = rows % _MODEL_COUNT, MIN_PROMPT_SIZE // 4 * (1 + rows % 7)
+    model_indices, input_tokens = rows % _MODEL_COUNT, MIN_PROMPT_SIZE // BYTES_PER_TOKEN * (1 + rows % 7)
     columns = {"embedding": list(queries.embeddings), "model": [world.models[index] for index in model_indices]}
-    columns |= {"quality": queries.quality[rows, model_indices], "cost": compute_cost(input_tokens)}
+    prices = np.array(list(assign_prices(world.models[:_MODEL_COUNT]).values()))[model_indices].T
+    columns |= {"quality": queries.quality[rows, model_indices], "cost": compute_cost(prices, input_tokens)}
     columns |= {"input_tokens": input_tokens, "output_tokens": [OUTPUT_TOKENS] * _LOG_ROW_COUNT}
     columns |= {"query_id": [f"query-{row}" for row in rows]}
     columns |= {name: [f"logged-{name}"] * _LOG_ROW_COUNT for name in ("client", "matter")}
@@ -79,7 +96,16 @@ def write_gateway_config(path, models, embedder, provider_url, budgets, argument
         "monthly_budget": budgets["firm"],
         "teams": {_LIMITED_TEAM: {"monthly_budget": budgets[f"team:{_LIMITED_TEAM}"]}},
         "embedder": {name: getattr(embedder, name) for name in ("model", "dimension", "base_url", "filter_words")},
-        "upstreams": {model: {"base_url": provider_url, **PRICES} for model in (*models, JUDGE_MODEL)},
+        "upstreams": {
+            model: {
+                "base_url": provider_url,
+                "input_price": price,
+                "cached_input_price": 0,
+                "output_price": output_price,
+            }
+            | {"context_tokens": _CONTEXT_TOKENS}
+            for model, (price, output_price) in assign_prices(models).items()
+        },
         "judge": {
             "model": JUDGE_MODEL,
             "has_exclusions": False,
@@ -114,14 +140,14 @@ def create_load_settings(cluster, operations, budgets, arguments):
         f"--monthly-budget={budgets[f'user:{_LIMITED_USERS[0]}']}",
         [entry.partition("=")[0] for entry in cluster.settings.models],
     )
-    limited_keys = add_keys(operations, _LIMITED_USERS[:_LIMITED_TEAM_SIZE], _LIMITED_TEAM, budget_option)
+    limited_keys = add_keys(operations, _LIMITED_USERS[:LIMITED_TEAM_SIZE], _LIMITED_TEAM, budget_option)
     restriction = f"--allowed-models={models[_STABLE_MODEL_COUNT - 1]}"
     return LoadSettings(
         history_directory=str(operations.directory / "history"), seed=arguments.seed, gateways=cluster.gateways,
         routers=cluster.routers, dimension=cluster.settings.dimension, stable_models=models[:_STABLE_MODEL_COUNT],
         blockable_models=models[_STABLE_MODEL_COUNT:],
         keys=add_keys(operations, [f"user-{index}" for index in range(20)], "litigation"),
-        limited_keys=limited_keys + add_keys(operations, _LIMITED_USERS[_LIMITED_TEAM_SIZE:], "tax", budget_option),
+        limited_keys=limited_keys + add_keys(operations, _LIMITED_USERS[LIMITED_TEAM_SIZE:], "tax", budget_option),
         revocable_keys=add_keys(operations, [f"revocable-{index}" for index in range(50)], "litigation"),
         restricted_key=add_keys(operations, ["restricted"], "litigation", restriction)[0],
         requests_per_second=arguments.requests_per_second / arguments.caller_processes,
@@ -140,17 +166,17 @@ def run_workload(cluster, operations, proxies, budgets, arguments):
     (settings_path := operations.directory / "load.json").write_bytes(msgspec.json.encode(settings))
     operations.rotate_gateway_key()
     injector.wait_until_recovered(list(proxies))
-    faults = [fault.split(":") for fault in arguments.only]
+    schedule = arguments.only or [*itertools.islice(injector.generate_names(), arguments.faults), MONTH_TURN_FAULT]
     with contextlib.ExitStack() as stack:
         for index in range(arguments.caller_processes):
             stack.enter_context(run_process(sys.executable, "-m", "tests.faults.firm.callers", settings_path, index))
         revocable_users = [key.user for key in settings.revocable_keys]
         with operations.run_loops(settings.blockable_models, revocable_users, arguments.max_erasures):
             # Once a fault has cost a worker's leases, a budget may end with 503 instead.
-            wait_until(lambda: has_spent_budget(operations.directory / "history"), 120)
-            for role, kind in faults or itertools.islice(injector.generate_schedule(), arguments.faults):
+            wait_until(lambda: has_spent_budget(operations.directory / "history"), 120, interval_seconds=0.5)
+            for name in schedule:
                 time.sleep(arguments.gap_seconds)
-                injector.inject_fault(role, kind)
+                injector.inject_faults(name)
             time.sleep(arguments.gap_seconds)
     # The judge may still add a row.
     min_row_count = _LOG_ROW_COUNT + len(read_grade_rows(cluster.store_url))
@@ -164,24 +190,24 @@ def run_campaign(arguments):
     directory = create_private_directory(arguments.directory.resolve())
     os.environ.update(create_trigger_environment(directory / "triggers"), FEDROUTER_TEST_CLOCKS_ONLY="1")
     writer, world = HistoryWriter(directory / "history" / "campaign"), create_world(firm_count=_WORLD_FIRM_COUNT)
-    # A limited key lasts about 5 s, so that budgets run out during every kind of fault.
-    key_budget = 0.4 * arguments.requests_per_second * compute_cost(MIN_PROMPT_SIZE / 4)
-    budgets = {f"user:{user}": key_budget for user in _LIMITED_USERS}
-    budgets |= {"firm": arguments.firm_budget, f"team:{_LIMITED_TEAM}": (_LIMITED_TEAM_SIZE - 0.5) * key_budget}
-    writer.record_event(FirmSetup(budgets=budgets))
-    threading.Thread(target=record_disk_stalls, args=(writer,), daemon=True).start()
     models, config_path = tuple(world.models[:_MODEL_COUNT]), directory / "gateway.toml"
+    prices_by_model, provider_command = assign_prices(models), (sys.executable, "-m", "tests.faults.firm.provider")
+    call_cost = compute_cost(prices_by_model[models[0]], MIN_PROMPT_SIZE / BYTES_PER_TOKEN)
+    key_budget = KEY_CALLS_PER_RATE * arguments.requests_per_second * call_cost
+    budgets = {f"user:{user}": key_budget for user in _LIMITED_USERS}
+    budgets |= {"firm": arguments.firm_budget, f"team:{_LIMITED_TEAM}": (LIMITED_TEAM_SIZE - 0.5) * key_budget}
+    writer.record_event(FirmSetup(budgets=budgets, is_machine_busy=arguments.busy_machine))
+    threading.Thread(target=record_disk_stalls, args=(writer,), daemon=True).start()
     simulation_command = "gateway", "simulate-models", f"--firms={_WORLD_FIRM_COUNT}", "--port=0", "--json"
     with (
         run_process(*FEDROUTER_COMMAND, *simulation_command) as simulation,
-        run_process(sys.executable, "-m", "tests.faults.firm.provider", directory / "history" / "provider") as provider,
+        run_process(*provider_command, directory / "history" / "provider", *models) as provider,
         contextlib.ExitStack() as mounts,
     ):
         embedder = create_embedder_settings(world, simulation["base_url"])
         write_gateway_config(config_path, models, embedder, provider["base_url"], budgets, arguments)
         write_log(directory, world, simulation["embedding_space"])
-        suffix = f"={PRICES['input_price']}/{PRICES['output_price']}" if arguments.list_prices else ""
-        pool = tuple(model + suffix for model in models)
+        pool = tuple(model + "={}/{}".format(*prices_by_model[model]) * arguments.list_prices for model in models)
         settings = ClusterSettings(
             models=pool, worker_count=arguments.workers, replicated=arguments.replicated, gateway_count=2,
             embedding_space=simulation["embedding_space"], dimension=embedder.dimension,
@@ -201,7 +227,7 @@ def run_campaign(arguments):
             stop_cluster(directory / "cluster")
             for name in proxies:
                 FirmProcessControl(directory / "cluster").clear_memory(name)
-    return print_report(directory / "history")
+    return print_report(directory / "history", MIN_FULL_LOAD if arguments.full_load else {})
 
 
 def main():
@@ -210,10 +236,11 @@ def main():
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--faults", type=int, default=20)
     parser.add_argument(
-        "--only", nargs="+", default=[], metavar="ROLE:KIND[+outage]", help="in place of a random choice"
+        "--only", nargs="+", default=[], metavar="ROLE:KIND[+outage][,ROLE:KIND]", help="in place of a random choice"
     )
     parser.add_argument("--gap-seconds", type=float, default=4, help="from a recovery to the next fault")
     parser.add_argument("--max-erasures", type=int, default=50, help="matters that are erased one after another")
+    parser.add_argument("--busy-machine", action="store_true", help="allow for disk stalls and late polls")
     parser.add_argument("--replicated", action="store_true")
     parser.add_argument("--file-systems", action="store_true", help="real power losses and full disks; needs root")
     parser.add_argument(
@@ -226,7 +253,7 @@ def main():
     parser.add_argument("--max-prompt-size", type=int, default=400_000, help="in bytes")
     parser.add_argument("--workers", type=int, default=2, help="of each node")
     parser.add_argument("--caller-processes", type=int, default=1)
-    parser.add_argument("--full-load", action="store_true", help=f"changes the defaults to {FULL_LOAD}")
+    parser.add_argument("--full-load", action="store_true", help=f"sets {FULL_LOAD}, and needs {MIN_FULL_LOAD}")
     if parser.parse_args().full_load:
         parser.set_defaults(**FULL_LOAD)
     sys.exit(not run_campaign(parser.parse_args()))

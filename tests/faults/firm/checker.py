@@ -11,9 +11,9 @@ import numpy as np
 
 from tests.faults.checker import check_anomalies, check_history
 from tests.faults.firm import service_checks, usage_checks
-from tests.faults.firm.history import JUDGE_MODEL, Delivery, Grade, LedgerUpload, load_firm_history
+from tests.faults.firm.history import JUDGE_MODEL, Delivery, DiskStall, Grade, LedgerUpload, load_firm_history
 from tests.faults.firm.timeline import Timeline, get_duration
-from tests.faults.history import Fault, StoreRestore
+from tests.faults.history import Fault
 
 
 def count_required_activity(timeline):
@@ -28,6 +28,10 @@ def count_required_activity(timeline):
         "routed_queries": sum(call.kind == "route" for call in timeline.decided_calls),
         "follow_ups_on_another_gateway": moved_kinds["follow_up"],
         "tool_results_on_another_gateway": moved_kinds["tool_result"],
+        "apis_beyond_two": len({call.path for call in timeline.gateway_calls if call.is_complete}) - 2,
+        "answers_with_a_file": sum(call.has_file for call in timeline.decided_calls),
+        "answers_with_a_wrong_size": sum(call.stated_tokens is not None for call in timeline.decided_calls),
+        "cancelled_calls": sum(call.is_cancelled for call in calls),
         "acknowledged_grades": len({grade.decision_id for grade in grades if grade.status == 200}),
         "judged_answers": sum(delivery.model == JUDGE_MODEL for delivery in timeline.get_events(Delivery)),
         "calls_over_budget": statuses[402],
@@ -43,20 +47,30 @@ def count_required_activity(timeline):
 
 
 def describe_load(timeline):
-    calls = timeline.gateway_calls
+    """The rates and the streams are those from the start of the first fault to the end of the last."""
+    calls, faults = timeline.gateway_calls, timeline.get_events(Fault)
+    start_time, end_time = min(fault.start_time for fault in faults), max(fault.end_time for fault in faults)
+    recent_calls = [call for call in calls if start_time <= call.start_time < end_time]
     streams = [call for call in calls if call.is_stream and call.decision_id]
     times = np.array([[call.decision_time for call in streams], [call.end_time for call in streams]])
-    seconds = max(call.start_time for call in calls) - min(call.start_time for call in calls)
-    failures = Counter(f"{c.status} {c.error.partition(':')[0]}" for c in timeline.calls.values() if not c.is_complete)
+    times, seconds = times.clip(start_time, end_time), end_time - start_time
+    failures = [call for call in timeline.calls.values() if not (call.is_complete or call.is_cancelled)]
+    failures = Counter(f"{call.status} {call.error.partition(':')[0]}" for call in failures)
+    delays = [call.decision_time - call.start_time for call in recent_calls if call.is_stream and call.decision_id]
     return {
         "seconds": round(seconds),
-        "requests_per_second": round(len(calls) / seconds),
-        "max_open_streams": int(np.repeat([1, -1], len(streams))[np.argsort(times.ravel())].cumsum().max()),
+        "replies_per_second": int(sum(call.status > 0 for call in recent_calls) / seconds),
+        "provider_calls_per_second": int(sum(bool(timeline.list_answers(call)) for call in recent_calls) / seconds),
+        "mean_open_streams": int((times[1] - times[0]).sum() / seconds),
+        "max_open_streams": int(
+            np.repeat([-1, 1], len(streams))[np.argsort(times[::-1].ravel(), kind="stable")].cumsum().max()
+        ),
+        "median_seconds_to_first_event": round(float(np.median(delays)), 3),
         "max_prompt_size": max(call.prompt_size for call in calls),
         "lost_audit_records": sum(
             c.decision_id not in timeline.final_state.audit_records for c in timeline.decided_calls
         ),
-        "disk_stall_seconds": round(sum(map(get_duration, timeline.disk_stalls))),
+        "disk_stall_seconds": round(sum(map(get_duration, timeline.get_events(DiskStall)))),
         "calls_that_avoided_a_model": sum(bool(call.avoided_models) for call in calls),
         "incomplete_calls": dict(failures.most_common()),
         "grade_statuses": dict(Counter(grade.status for grade in timeline.get_events(Grade))),
@@ -70,38 +84,19 @@ def check_activity(timeline):
 
 
 CHECKS = (*usage_checks.CHECKS, *service_checks.CHECKS, check_activity, check_anomalies)
-# What the nodes and the client give back to a store that has lost writes.
-# Conversations are lost, and a budget can be spent again until its usage has returned.
-RESTORE_CHECKS = (
-    usage_checks.check_completed_calls_are_billed_to_their_user_and_matter,
-    usage_checks.check_each_delivery_has_one_usage_record,
-    usage_checks.check_acknowledged_grades_are_kept_once,
-    usage_checks.check_every_grade_is_accepted,
-    usage_checks.check_report_counts_each_record_once,
-    service_checks.check_only_calls_on_a_failed_machine_fail,
-    service_checks.check_disk_stalls_are_bounded,
-    service_checks.check_overloads_are_bounded,
-    service_checks.check_versions_never_fall,
-    service_checks.check_rebooted_nodes_serve_the_firms_version,
-    service_checks.check_blocks_hold,
-    service_checks.check_text_reaches_only_permitted_models,
-    service_checks.check_revoked_keys_are_refused,
-    service_checks.check_erased_text_is_not_sent_to_the_judge,
-    service_checks.check_erased_matters_are_not_stored,
-    service_checks.check_audit_log_loses_only_its_last_seconds,
-    service_checks.check_ledger_has_every_upload,
-    check_activity,
-    check_anomalies,
-)
 
 
-def print_report(history_directory):
-    """Print the report as JSON, and return whether the history is valid."""
+def print_report(history_directory, min_load):
+    """Print the report as JSON, and return whether the history is valid and has the values of `min_load`."""
     timeline = Timeline(load_firm_history(history_directory))
-    violations = check_history(timeline, RESTORE_CHECKS if timeline.get_events(StoreRestore) else CHECKS)
+    violations, load = check_history(timeline, CHECKS), describe_load(timeline)
+    if shortfalls := [
+        f"{name}={load[name]}, expected >= {value}" for name, value in min_load.items() if load[name] < value
+    ]:
+        violations["load"] = shortfalls
     report = {
         "activity": count_required_activity(timeline),
-        "load": describe_load(timeline),
+        "load": load,
         "faults": Counter(f"{fault.role}:{fault.kind}" for fault in timeline.get_events(Fault)),
         "violations": {name: {"count": len(entries), "first": entries[:5]} for name, entries in violations.items()},
     }
@@ -110,4 +105,4 @@ def print_report(history_directory):
 
 
 if __name__ == "__main__":
-    sys.exit(not print_report(sys.argv[1]))
+    sys.exit(not print_report(sys.argv[1], {}))

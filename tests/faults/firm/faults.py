@@ -5,7 +5,11 @@ import itertools
 import os
 import shutil
 import time
+from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
+
+import psycopg
 
 from fedrouter.cluster.info import load_cluster_info
 from fedrouter.cluster.launcher import start_store
@@ -16,9 +20,12 @@ from fedrouter.cluster.store.postmaster import find_server_processes
 from fedrouter.cluster.store.status import open_status_reader
 from fedrouter.firm_store import controls
 from fedrouter.firm_store.core import FirmStore, StoreUnavailableError
+from fedrouter.firm_store.usage import SILENCE_SECONDS
+from fedrouter.firm_store.usage_resending import is_resend_pending
 from fedrouter.integrations.shared_memory import find_volatile_path
+from fedrouter.router.state.shared_state import COORDINATOR_TIME_MS, read_stored_word
 from tests.faults.file_systems import cut_power
-from tests.faults.firm.history import STORE_ROLE, DiskStall, Restart
+from tests.faults.firm.history import STORE_ROLE, DiskStall, MonthTurn, Restart
 from tests.faults.firm.operations import RECOVERY_TIMEOUT_SECONDS
 from tests.faults.firm.service_checks import MAX_LOST_AUDIT_SECONDS
 from tests.faults.history import StoreRestore
@@ -26,11 +33,21 @@ from tests.faults.injector import FaultInjector
 from tests.faults.processes import ProcessControl, erase_third_floors, is_ready, step_clocks
 from tests.faults.recording_proxy import LinkFault
 from tests.support.cluster import run_command, wait_until
+from tests.support.firm_store import run_statement
 
 NODE_FAULT_KINDS = ("kill", "kill_child", "pause", "partition", "lost_replies", "reboot", "old_disk", "empty_disk")
 NODE_FAULT_KINDS += ("partitioned_kill", "partitioned_disk_loss", "disk_loss_without_commands", "clock_step")
 # Appended to a fault's kind.
 OUTAGE_SUFFIX = "+outage"
+# Both faults of a pair begin within a second.
+FAULT_PAIRS = ("gateway:kill,store:kill", "gateway:partition,router:pause", "gateway:clock_step,store:pause")
+FAULT_PAIRS += ("gateway:kill,store:errors", "gateway:empty_disk,router:empty_disk", "gateway:pause,store:kill")
+# It comes last, because the clocks stay in the next month.
+MONTH_TURN_FAULT = "firm:month_turn"
+# Permission denied, a full disk, a serialization failure and an internal error.
+_ERROR_STATES = "42501", "53100", "40001", "XX000"
+_FAILING_TABLES = "usage_records", "usage_spend", "grades", "conversation_turns"
+_SECONDS_BEFORE_TURN = 8
 _COORDINATOR_NAME = "coordinator-0"
 _MIN_STALL_SECONDS = 2
 
@@ -38,6 +55,12 @@ _MIN_STALL_SECONDS = 2
 def get_floor_directory(cluster_directory, name):
     """It stands for the node's memory-backed storage."""
     return Path(cluster_directory, "floors", name)
+
+
+def wait_for_coordinator_time(data_directory, min_time):
+    wait_until(
+        lambda: read_stored_word(data_directory, COORDINATOR_TIME_MS) > 1000 * min_time, RECOVERY_TIMEOUT_SECONDS
+    )
 
 
 def record_disk_stalls(writer):
@@ -80,10 +103,16 @@ class FirmFaultInjector(FaultInjector):
         self.control, self._proxies = FirmProcessControl(cluster.directory), proxies
         self._clock_offsets_seconds = itertools.cycle(clock_offsets_seconds)
         self._has_outage, self._outage_stack = False, contextlib.ExitStack()
+        self._clock_stack = contextlib.ExitStack()
 
     def list_faults(self):
         faults = [(role, kind) for role in ("gateway", "gateway", "router") for kind in NODE_FAULT_KINDS]
-        store_kinds = ("kill", "pause", *(("old_disk", "empty_disk") if self.cluster.settings.replicated else ()))
+        store_kinds = (
+            "kill",
+            "pause",
+            "errors",
+            *(("old_disk", "empty_disk") if self.cluster.settings.replicated else ()),
+        )
         faults += [(STORE_ROLE, kind) for kind in store_kinds * 2]
         if self.list_file_systems(self._proxies):
             roles = "gateway", "gateway", "router", STORE_ROLE
@@ -92,7 +121,22 @@ class FirmFaultInjector(FaultInjector):
         faults = [(role, kind + self.rng.choice(("", "", OUTAGE_SUFFIX))) for role, kind in faults]
         return [*faults, ("gateway", "rotate_token"), ("router", "rotate_token"), ("coordinator", "rotate_key")]
 
+    def generate_names(self):
+        """Yield the arguments of `inject_faults`. Each fourth is a pair, unless the disks cannot be replaced."""
+        pairs = itertools.cycle(self.rng.sample(FAULT_PAIRS, len(FAULT_PAIRS)))
+        for index, (role, kind) in enumerate(self.generate_schedule()):
+            yield f"{role}:{kind}"
+            if index % 3 == 2 and not self.list_file_systems(self._proxies):
+                yield next(pairs)
+
+    def inject_faults(self, names):
+        """`names` has one ROLE:KIND, or several with commas, which then run at once."""
+        with ThreadPoolExecutor() as executor:
+            list(executor.map(lambda name: self.inject_fault(*name.split(":")), names.split(",")))
+
     def choose_names(self, role):
+        if role == "firm":
+            return list(self._proxies)
         if role != STORE_ROLE:
             return [self.rng.choice(self.cluster.get_processes(role)).name]
         if not self.cluster.settings.replicated:
@@ -195,6 +239,41 @@ class FirmFaultInjector(FaultInjector):
         with step_clocks(names, offset_seconds):
             time.sleep(seconds + 10)
 
+    def inject_month_turn(self, names, seconds):
+        """All clocks but the store's move to the last seconds of the month, and outvote that."""
+        turn_time = (
+            datetime.now(UTC).replace(day=1, hour=0, minute=0, second=0, microsecond=0) + timedelta(32)
+        ).replace(day=1)
+        offset_seconds = int(turn_time.timestamp() - time.time()) - _SECONDS_BEFORE_TURN
+        start_time = time.monotonic() + turn_time.timestamp() - time.time() - offset_seconds
+        self._clock_stack.enter_context(step_clocks([*names, _COORDINATOR_NAME], offset_seconds))
+        self.workload.months.append(f"{turn_time:%Y-%m}")
+        for gateway in self.cluster.get_processes("gateway"):
+            wait_for_coordinator_time(Path(gateway.data_directory), turn_time.timestamp())
+        # Each worker reads that time once a second.
+        time.sleep(2)
+        self.workload.writer.record_event(MonthTurn(start_time=start_time - 1, end_time=time.monotonic()))
+        time.sleep(seconds + 10)
+
+    def inject_errors(self, names, seconds):
+        """The store stays up, and fails half of the inserts into some tables, each time with a random error."""
+
+        def run_repeatedly(statement):
+            def try_statement():
+                with contextlib.suppress(psycopg.OperationalError):
+                    return run_statement(self.cluster.store_url, f"SET lock_timeout = 500; {statement}") or True
+
+            wait_until(try_statement, RECOVERY_TIMEOUT_SECONDS)
+
+        state = f"(ARRAY{list(_ERROR_STATES)})[1 + floor(random() * {len(_ERROR_STATES)})]"
+        body = f"BEGIN IF random() < 0.5 THEN RAISE USING ERRCODE = {state}; END IF; RETURN NULL; END"
+        run_repeatedly(f"CREATE OR REPLACE FUNCTION raise_error() RETURNS trigger LANGUAGE plpgsql AS $${body}$$")
+        for table in _FAILING_TABLES:
+            run_repeatedly(f"CREATE OR REPLACE TRIGGER errors BEFORE INSERT ON {table} EXECUTE FUNCTION raise_error()")
+        time.sleep(seconds + 2)
+        for table in _FAILING_TABLES:
+            run_repeatedly(f"DROP TRIGGER IF EXISTS errors ON {table}")
+
     def inject_rotate_token(self, names, seconds):
         """The running node and the firm's client must take up their new credentials."""
         nodes = [node for node in (*self.cluster.routers, *self.cluster.gateways) if node.name == names[0]]
@@ -224,6 +303,11 @@ class FirmFaultInjector(FaultInjector):
     def _record_restore(self):
         start_time, self.workload.is_store_restored = time.monotonic(), True
         yield
+        # Until then, only a node's own disk has what the store has lost.
+        self.wait_until_recovered(self.choose_names(STORE_ROLE))
+        time.sleep(SILENCE_SECONDS)
+        with FirmStore(self.cluster.store_url) as store:
+            wait_until(lambda: not store.run(is_resend_pending), RECOVERY_TIMEOUT_SECONDS)
         self.workload.writer.record_event(StoreRestore(start_time=start_time, end_time=time.monotonic()))
 
     def inject_reboot(self, names, seconds):

@@ -30,13 +30,13 @@ def read_final_state(cluster, operations):
     label_locations = _find_labels(cluster.store_url, [*directories, operations.state_directory])
     operations.lose_client_disk()
     ledger_entries = operations.run_command("client", "history", f"--state-directory={operations.state_directory}")
-    report = operations.run_command("gateway", "report")
+    reports = [operations.run_command("gateway", "report", f"--month={month}") for month in operations.months]
     rows = [row for row in read_grade_rows(cluster.store_url) if not row.get("grader")]
     with FirmStore(cluster.store_url) as store:
         return FinalState(
             usage_records=store.run(usage.list_records, "", _MAX_ROW_COUNT),
-            report_rows=msgspec.convert(report["rows"], list[ReportRow]),
-            gap_nodes=[gap["node"] for gap in report["gaps"]],
+            report_rows=msgspec.convert([row for report in reports for row in report["rows"]], list[ReportRow]),
+            gap_nodes=[gap["node"] for gap in reports[-1]["gaps"]],
             grades=[(row["query_id"], row["quality"], row["matter"] or "") for row in rows],
             audit_records=dict(_read_audit_records(StoredSegments(store))),
             audit_gaps=msgspec.convert(replay["gaps"], list[Gap]),

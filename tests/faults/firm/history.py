@@ -16,9 +16,13 @@ JUDGE_MODEL = "judge"
 
 
 class FirmSetup(Event):
-    """`budgets` maps "firm", "team:NAME" or "user:NAME" to USD. Each user has one key."""
+    """`budgets` maps "firm", "team:NAME" or "user:NAME" to USD. Each user has one key.
+
+    With `is_machine_busy`, the checks allow for stalls of the machine's own disk, and for late polls.
+    """
 
     budgets: dict[str, float]
+    is_machine_busy: bool = False
 
 
 class Call(Event):
@@ -27,6 +31,7 @@ class Call(Event):
     `decision_id` is the short ID, which arrived at `decision_time`. `previous_id` is the `request_id` of the turn that
     a "follow_up" or a "tool_result" continues. `avoided_models` are the reply's `failed_models` and `skipped_models`.
     Only a call with a rotated key has a `key_id`. `permitted_models` are those that its key or its client may use.
+    With `is_cancelled`, the caller closed the stream after its first event.
     """
 
     request_id: str
@@ -40,7 +45,11 @@ class Call(Event):
     required_model: str = ""
     permitted_models: tuple[str, ...] = ()
     previous_id: str = ""
+    path: str = ""
+    stated_tokens: int | None = None
     is_stream: bool = False
+    has_file: bool = False
+    is_cancelled: bool = False
     prompt_size: int = 0
     status: int = 0
     error: str = ""
@@ -57,11 +66,13 @@ class Call(Event):
 
 
 class Delivery(Event):
-    """The provider received the text of `request_id` at `end_time`, and bills `cost` for it."""
+    """The provider received the text of `request_id` at `end_time`, and bills `cost`. A stream then lasts `seconds`."""
 
     request_id: str
     model: str
     cost: float
+    input_cost: float = 0.0
+    seconds: float = 0.0
 
 
 class Grade(Event):
@@ -87,6 +98,10 @@ class Restart(Event):
 
     node: str
     is_disk_lost: bool
+
+
+class MonthTurn(Event):
+    """Each node has left its month in this interval."""
 
 
 class DiskStall(Event):
@@ -118,7 +133,7 @@ class FinalState(Event):
 
 
 EVENT_TYPE = FirmSetup | Call | Delivery | Grade | ControlChange | Restart | LedgerUpload | FinalState | Fault
-EVENT_TYPE |= DiskStall | StoreRestore | Anomaly
+EVENT_TYPE |= DiskStall | MonthTurn | StoreRestore | Anomaly
 
 
 def load_firm_history(directory):

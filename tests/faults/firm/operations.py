@@ -14,6 +14,7 @@ from fedrouter.cluster.layout import FEDROUTER_COMMAND
 from fedrouter.errors import RetryLaterError
 from fedrouter.formats.credentials import load_credentials
 from fedrouter.formats.files import write_file_atomically
+from fedrouter.formats.usage import get_month
 from tests.faults.firm.callers import KEPT_MATTERS, MATTERS, ROTATED_KEYS_FILE_NAME, ROTATING_USER
 from tests.faults.firm.history import ControlChange, LedgerUpload
 from tests.faults.history import Anomaly
@@ -22,7 +23,7 @@ from tests.support.cluster import wait_until
 
 RECOVERY_TIMEOUT_SECONDS = 180
 _RETRY_EXIT_STATUS = 75
-_REFILL_ERRORS = "the firm store holds no table", "have no key", "are not blocked"
+_REFILL_ERRORS = "a key ID is unknown", "have no key", "are not blocked"
 
 
 class Operations:
@@ -34,6 +35,7 @@ class Operations:
         self._completed_start_times, self._block_lock, self._erasure_lock = {}, threading.Lock(), threading.Lock()
         # Set before the store loses writes, because the client must then keep its disk.
         self.is_store_restored = False
+        self.months = [get_month(time.time())]
         # Held during each upload.
         self._upload_lock, self._rotated_keys = threading.Lock(), []
 
@@ -45,7 +47,7 @@ class Operations:
         command = [*FEDROUTER_COMMAND, *map(str, arguments), f"--store-url={self.store_url}", "--json"]
         result = subprocess.run(command, cwd=self.directory, capture_output=True, text=True, timeout=700)
         description = f"{arguments} exited {result.returncode}: {result.stderr[-1500:]}"
-        # Until the nodes have refilled a new database, a command cannot tell it from a mistyped one.
+        # Until the nodes have returned a key or a block, a command cannot tell it from a mistyped one.
         is_refilling = self.is_store_restored and any(text in result.stderr for text in _REFILL_ERRORS)
         if result.returncode == _RETRY_EXIT_STATUS and '"silent_nodes"' in result.stdout:
             return json.loads(result.stdout)  # The checker holds all other nodes to this change.

@@ -33,7 +33,7 @@ def check_only_calls_on_a_failed_machine_fail(timeline):
     blocks, revocations = _list_blocks(timeline), {c.subject: c for c in timeline.list_changes("revoke")}
     additions = {change.subject: change for change in timeline.list_changes("add_key")}
     for call in timeline.calls.values():
-        if call.is_complete or call.is_over_budget() or is_overloaded(call):
+        if call.is_complete or call.is_cancelled or call.is_over_budget() or is_overloaded(call):
             continue
         if call.status == 401:
             revocation, addition = revocations.get(call.key_id or call.user), additions.get(call.key_id)
@@ -54,7 +54,7 @@ def check_only_calls_on_a_failed_machine_fail(timeline):
 
 def check_cut_streams_do_not_look_complete(timeline):
     for call in timeline.gateway_calls:
-        if call.status == 200 and not call.is_complete and not call.error:
+        if call.status == 200 and not (call.is_complete or call.is_cancelled or call.error):
             yield f"the HTTP reply of {call} ended normally, without the stream's last event or an error"
 
 

@@ -17,14 +17,15 @@ from datetime import UTC, datetime, timedelta
 import httpx
 import pytest
 
-from fedrouter.router.state.shared_state import COORDINATOR_TIME_MS, read_stored_word
 from tests.faults.firm.billing_provider import (
+    FILE_PARTS,
     JUDGE_MODEL,
     JUDGE_SCORE,
     TOKENS_PER_FILE,
     BillingProvider,
     format_directive,
 )
+from tests.faults.firm.faults import wait_for_coordinator_time
 from tests.faults.processes import create_trigger_environment, step_clocks
 from tests.support.cluster import run_command, wait_until
 from tests.support.gateway import format_toml, run_gateway, run_services
@@ -44,11 +45,6 @@ KEY_OPTIONS = {
     "slow": [f"--tokens-per-minute={TOKENS_PER_MINUTE}"],
 }
 BUDGETS = {("limited",): KEY_BUDGET, ("tax-1", "tax-2"): TEAM_BUDGET}
-FILE_PARTS = {
-    "chat/completions": {"type": "file", "file": {"file_id": "f"}},
-    "responses": {"type": "input_file", "file_id": "f"},
-    "messages": {"type": "document", "source": {"type": "file", "file_id": "f"}},
-}
 
 
 @dataclass
@@ -224,9 +220,9 @@ def check_token_limit(firm, requests, seconds):
         yield f"the provider counts {sum(counts)} tokens in {seconds:.0f} s for tokens_per_minute={TOKENS_PER_MINUTE}"
 
 
-def wait_for_coordinator_time(firm, min_time):
+def wait_for_gateways(firm, min_time):
     for gateway in firm.gateways:
-        wait_until(lambda path=gateway.data_directory: read_stored_word(path, COORDINATOR_TIME_MS) > 1000 * min_time)
+        wait_for_coordinator_time(gateway.data_directory, min_time)
 
 
 @pytest.mark.replicated
@@ -241,7 +237,7 @@ def test_report_and_limits_agree_with_the_providers_bill(postgres_database_url, 
         provider = stack.enter_context(run_mock_upstream(upstream=BillingProvider(prices)))
         firm = Firm(services, provider, postgres_database_url, tmp_path)
         with firm.run_gateways():
-            wait_for_coordinator_time(firm, 0)
+            wait_for_gateways(firm, 0)
             start_time = time.monotonic()
             requests = firm.send_dearest_requests() + firm.send_random_requests(30)
             for days in -40, 40:
@@ -251,7 +247,7 @@ def test_report_and_limits_agree_with_the_providers_bill(postgres_database_url, 
         # The month turns for all but the store, whose clock the others then outvote.
         stack.enter_context(step_clocks([*GATEWAY_NAMES, "coordinator-0"], int((later - now).total_seconds())))
         with firm.run_gateways():
-            wait_for_coordinator_time(firm, later.timestamp() - 86_400)
+            wait_for_gateways(firm, later.timestamp() - 86_400)
         with firm.run_gateways():
             later_requests = firm.send_dearest_requests() + firm.send_random_requests(30)
         differences += check_month(firm, f"{now:%Y-%m}", requests)

@@ -18,6 +18,7 @@ from tests.faults.firm.history import (
     FirmSetup,
     Grade,
     LedgerUpload,
+    MonthTurn,
     Restart,
 )
 from tests.faults.firm.timeline import Timeline
@@ -37,7 +38,7 @@ class Example:
             audit_gaps=[], replay_errors=[], label_locations={"kept": ["table grades"]}, ledger_round_ids=[1],
         )  # fmt: skip
         self.events = {
-            "setup": FirmSetup(budgets={"firm": 1e6, "user:limited": 1}),
+            "setup": FirmSetup(budgets={"firm": 1e6, "user:limited": 1}, is_machine_busy=True),
             "fault": Fault(role="gateway", kind="empty_disk", target="g0", **during(100, 105)),
             "restart": Restart(node="g0", is_disk_lost=True, **during(102)),
             "grade": Grade(decision_id="chat-0", node="g1", quality=0.5, status=200, **during(12)),
@@ -48,13 +49,17 @@ class Example:
             "revoke": ControlChange(kind="revoke", subject="revoked", **during(98)),
             "add_key": ControlChange(kind="add_key", subject="key-1", **during(30)),
         }
-        self.add_answer("chat", 10)
-        self.add_answer("follow_up", 20, kind="follow_up", previous_id="chat", node="g1")
+        self.state.usage_records.append(
+            UsageRecord("chat-0-judge", 0, JUDGE_MODEL, "", "", 0, 0, 0, 0.0, False, outcome="judge")
+        )
+        self.add_answer("chat", 10, path="/v1/responses", has_file=True, stated_tokens=0)
+        self.add_answer("follow_up", 20, kind="follow_up", previous_id="chat", node="g1", path="/v1/messages")
         self.add_answer("tool_result", 60, kind="tool_result", previous_id="chat", node="g1")
         self.add_answer("route", 60, kind="route", node="router")
         self.add_answer("limited", 30, user="limited")
         self.add_answer("erased", 30, matter="erased")
         self.add_answer("rebooted", 104, key_id="key-1", permitted_models=("a",))
+        self.add_answer("cancelled", 70, is_complete=False, is_cancelled=True)
         self.add_failure("over_budget", 40, 402, user="limited")
         self.add_failure("interrupted", 101.5, 0)
         self.add_failure("blocked", 110, 422, required_model="b")
@@ -66,11 +71,13 @@ class Example:
 
     def add_answer(self, name, time, **fields):
         decision = {"decision_id": f"{name}-0", "decision_time": time, "model": "a", "table_version": 1 + (time > 50)}
-        self.add_failure(name, time, 200, is_complete=True, **decision | fields)
+        self.add_failure(name, time, 200, **{"is_complete": True} | decision | fields)
         call = self.events[name]
         self.state.audit_records[call.decision_id] = call.matter == "erased"
         if call.kind != "route":
-            self.events[f"{name}_delivery"] = Delivery(request_id=name, model=call.model, cost=1, end_time=time)
+            self.events[f"{name}_delivery"] = Delivery(
+                request_id=name, model=call.model, cost=1, input_cost=1, end_time=time
+            )
             matter = "" if call.matter == "erased" else call.matter
             self.state.usage_records.append(
                 UsageRecord(call.decision_id, 0, call.model, "", matter, 0, 0, 0, 1.0, False, user=call.user)
@@ -83,7 +90,18 @@ class Example:
         self.events[name] = replace(self.events[name], **fields)
 
     def change_first_record(self, **fields):
-        self.state.usage_records[0] = replace(self.state.usage_records[0], **fields)
+        self.change_record("chat-0", **fields)
+
+    def change_record(self, decision_id, **fields):
+        records = self.state.usage_records
+        records[:] = [replace(record, **fields) if record.decision_id == decision_id else record for record in records]
+
+    def add_refused_wait(self, start_time, end_time):
+        self.add_failure("waited", start_time, 503, user="limited", error="budget_reserved: calls in progress")
+        self.change_event("waited", end_time=end_time)
+
+    def add_month_turn(self):
+        self.events["turn"] = MonthTurn(**during(35))
 
     def add_lost_answer(self, time, is_isolated=False, has_gaps=True):
         """The store has neither its usage record nor its audit record."""
@@ -120,9 +138,22 @@ CORRUPTIONS = {
         lambda example: example.change_first_record(cost=2.0),
         lambda example: example.change_first_record(outcome="unanswered"),
     ],
+    "check_cancelled_calls_are_billed": [
+        lambda example: example.change_record("cancelled-0", cost=0.7),
+        lambda example: example.change_record("cancelled-0", cost=0.6, is_estimate=True),
+        lambda example: example.change_record("cancelled-0", cost=1.1, is_estimate=True),
+        lambda example: (
+            example.change_record("cancelled-0", cost=0.7, is_estimate=True),
+            example.change_event("cancelled", has_file=True),
+        ),
+    ],
+    "check_judge_is_billed": [
+        lambda example: example.change_event("judge", cost=1),
+        lambda example: example.state.usage_records.pop(0),
+    ],
     "check_each_delivery_has_one_usage_record": [
         lambda example: example.state.usage_records.append(
-            replace(example.state.usage_records[3], decision_id="x-1", user="limited")
+            replace(example.state.usage_records[4], decision_id="x-1", user="limited")
         ),
         lambda example: example.events.update(repeat=example.events["chat_delivery"]),
     ],
@@ -133,11 +164,16 @@ CORRUPTIONS = {
     "check_budgets_hold": [
         lambda example: example.change_event("limited_delivery", cost=1.02),
         lambda example: example.change_event("setup", budgets={"firm": 5.9, "user:limited": 1}),
+        lambda example: (example.add_month_turn(), example.change_event("limited_delivery", cost=1.02)),
     ],
     "check_budgets_refuse_only_when_spent": [
         lambda example: example.change_event("setup", budgets={"user:limited": 10, "firm": 1e6}),
         lambda example: example.change_event("setup", budgets={"user:limited": 2.5, "firm": 1e6}),
         lambda example: example.add_failure("refused", 200, 402),
+        lambda example: (
+            example.add_month_turn(),
+            example.change_event("setup", budgets={"user:limited": 1.5, "firm": 1e6}),
+        ),
         lambda example: example.add_failure("early", 45, 503, user="limited", error="budget_reserved: lists as a gap"),
     ],
     "check_acknowledged_grades_are_kept_once": [
@@ -152,6 +188,13 @@ CORRUPTIONS = {
     ],
     "check_only_calls_on_a_failed_machine_fail": [
         lambda example: example.change_event("interrupted", node="g1"),
+        lambda example: example.add_refused_wait(20, 30.5),
+        lambda example: example.add_refused_wait(20, 80),
+        lambda example: (
+            example.change_event("setup", is_machine_busy=False),
+            example.events.update(stall=DiskStall(**during(192, 201))),
+            example.add_failure("refused", 200, 503, error="audit_failed: the disk has stalled"),
+        ),
         lambda example: example.change_event("interrupted", **during(106)),
         lambda example: example.change_event("interrupted", status=500),
         lambda example: example.change_event("fault", kind="partition"),
@@ -199,6 +242,10 @@ CORRUPTIONS = {
     ],
     "check_revoked_keys_are_refused": [
         lambda example: example.add_answer("late", 120, user="revoked", node="g1"),
+        lambda example: (
+            example.change_event("setup", is_machine_busy=False),
+            example.add_answer("late", 103, user="revoked", node="g1"),
+        ),
         lambda example: example.add_answer("late", 104, user="revoked"),
         lambda example: example.change_event("revoke", subject="key-1"),
     ],
@@ -226,6 +273,9 @@ CORRUPTIONS = {
 }
 PERMITTED_CHANGES = [
     lambda example: None,
+    lambda example: example.add_refused_wait(-30, 30.5),
+    lambda example: example.change_record("cancelled-0", is_estimate=True),
+    lambda example: (example.add_month_turn(), example.add_answer("renewed", 38, user="limited")),
     lambda example: example.add_failure("refused", 32, 401, key_id="key-1"),
     lambda example: (
         example.events.update(stall=DiskStall(**during(192, 201))),
