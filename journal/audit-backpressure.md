@@ -11,7 +11,7 @@ the upload to keep up.
 | **The same, without PostgreSQL's compression of chunks** | 166,000 to 179,000 a second, and 0.8 to 0.9 s lost. 2.6 microseconds for each record |
 
 The runs had three threads with batches of 2,048 for 25 s, on a machine that others loaded. The follower measures chunks of at least 1,024 records, and publishes the rate for each worker in
-a shared word. A reply waits at most 2 s. Single queries never wait, and neither does anything while the store is down.
+a shared word. A reply waits at most 2 s, and [a longer backlog refuses batches](bug-concurrent-batches-outrun-upload.md). Single queries never wait, and neither does anything while the store is down.
 
 A first version lifted the limit while the uploader was idle. A burst then ran at full speed until the next measurement, which on a slow store is many seconds of backlog.
 
@@ -21,7 +21,7 @@ On idle cores the pacing cost far more than 30%: 94,000 to 188,000 decisions a s
 round trips about 30%, and listing the index keys 9%.
 
 A transaction now takes as many chunks as the store writes in 0.1 s, up to 8, and psycopg sends them in a pipeline. Chunks and their keys are stored as before. After a failed or slow transaction the next has
-one chunk, so a store that has become slow cannot make every attempt time out. Listing the keys no longer copies the records.
+one chunk, so a store that has become slow cannot make every attempt time out, [unless one chunk is too much](bug-slow-link-stops-audit-upload.md). Listing the keys no longer copies the records.
 
 | Three alternating runs: batches of 2,048 from 3 threads, a durable PostgreSQL 15, 3 cores in all | Before | After | Lone node |
 |---|---|---|---|

@@ -15,7 +15,7 @@ from fedrouter.firm_store.controls import wait_for_nodes
 from fedrouter.formats.credentials import Credentials, load_credentials
 from fedrouter.router.audit.explanation import explain_decision
 from fedrouter.router.audit.reader import find_record
-from fedrouter.router.audit.replay import TableSource, replay_log
+from fedrouter.router.audit.replay import Gap, TableSource, replay_log
 from fedrouter.router.audit.source import SegmentSource
 from fedrouter.router.shared_store.audit import StoredSegments
 from fedrouter.router.shared_store.tables import load_stored_table
@@ -53,6 +53,8 @@ def replay_records(
         raise NotFoundError(f"data_directory={str(data_directory)!r} holds neither tables nor an audit log")
     location, load_table, fields = _open_log(load_credentials(credentials), data_directory, store_url)
     report = replay_log(location, functools.lru_cache(16)(load_table))
+    if isinstance(location, StoredSegments):
+        report.gaps += [Gap(f"node:{name}", 0, None, "crash") for name in location.list_lost_disks()]
     print_result(msgspec.structs.asdict(report) | fields, as_json)
     raise typer.Exit(0 if report.is_verified else 1)
 

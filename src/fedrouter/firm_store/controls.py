@@ -5,7 +5,7 @@ from collections.abc import Collection
 from typing import Literal, NamedTuple
 
 import msgspec
-from sqlalchemy import BigInteger, Boolean, Column, Connection, Table, Text, delete, insert, select, true
+from sqlalchemy import BigInteger, Boolean, Column, Connection, Table, Text, delete, false, insert, select, true, update
 
 from fedrouter.errors import NotFoundError, RetryLaterError
 from fedrouter.firm_store import blend, erasures, files
@@ -41,6 +41,16 @@ _nodes = Table(
     Column("node_key", Text, nullable=False),
     Column("poll_time_ms", BigInteger, nullable=False),
     Column("report", Text, nullable=False),
+    # A process of the node has sent its last audit records since the last poll.
+    Column("is_stopped", Boolean, nullable=False, server_default=false()),
+)
+# The followers that ended without an orderly stop, and whose successors had another disk.
+_lost_disks = Table(
+    "lost_disks",
+    TOPIC.metadata,
+    Column("follower_id", Text, primary_key=True),
+    Column("name", Text, nullable=False),
+    Column("time_ms", BigInteger, nullable=False),
 )
 
 
@@ -52,7 +62,8 @@ class NodeReport(msgspec.Struct, kw_only=True):
     """`follower_id` is new at each start of a process, and `node_key` is not.
 
     As of `controls_revision`, the node applies the blocks, the erasures and the blend. As of `erasure_revision`, it has
-    also redacted its files. As of `audit_revision`, the store has its audit records.
+    also redacted its files. As of `audit_revision`, the store has its audit records. `disk_signature` differs on an
+    empty or restored disk.
     """
 
     follower_id: str
@@ -62,6 +73,7 @@ class NodeReport(msgspec.Struct, kw_only=True):
     controls_revision: int = 0
     erasure_revision: int = 0
     audit_revision: int = 0
+    disk_signature: str | None = None
 
 
 class FirmState(NamedTuple):
@@ -89,15 +101,37 @@ def poll_store(connection: Connection, report: NodeReport, start_time_ms: int | 
     if connection.scalar(select(_nodes.c.node_key).where(_nodes.c.follower_id == report.follower_id)) is None:
         # The earlier followers of this node, also in a restored store. One that still runs adds its row again.
         is_earlier = true() if start_time_ms is None else _nodes.c.poll_time_ms <= start_time_ms
-        connection.execute(delete(_nodes).where(_nodes.c.node_key == report.node_key, is_earlier))
+        statement = delete(_nodes).where(_nodes.c.node_key == report.node_key, is_earlier).returning(_nodes)
+        for row in connection.execute(statement).all():
+            disk_signature = msgspec.json.decode(row.report, type=NodeReport).disk_signature
+            if not row.is_stopped and disk_signature not in (None, report.disk_signature):
+                values = row.follower_id, report.name, now_ms
+                connection.execute(create_insert(connection, _lost_disks).values(values).on_conflict_do_nothing())
     fields = {"node_key": report.node_key, "poll_time_ms": now_ms, "report": msgspec.json.encode(report).decode()}
-    statement = create_insert(connection, _nodes).values(follower_id=report.follower_id, **fields)
-    connection.execute(statement.on_conflict_do_update(index_elements=["follower_id"], set_=fields))
+    fields["is_stopped"] = False
+    upsert = create_insert(connection, _nodes).values(follower_id=report.follower_id, **fields)
+    connection.execute(upsert.on_conflict_do_update(index_elements=["follower_id"], set_=fields))
     return FirmState(
         connection.scalar(select(_revision)) or 0, read_blocks(connection), erasures.count_erasures(connection),
         erasures.count_incomplete_erasures(connection), blend.get_blend_version(connection),
         files.get_latest_version(connection), get_store_id(connection), now_ms,
     )  # fmt: skip
+
+
+@TOPIC.procedure("shared")
+def record_orderly_stop(connection: Connection, node_key: str) -> None:
+    connection.execute(update(_nodes).where(_nodes.c.node_key == node_key).values(is_stopped=True))
+
+
+@TOPIC.procedure("read")
+def list_lost_disks(connection: Connection) -> list[str]:
+    """Return the names of their nodes, which may have had audit streams that the store never got."""
+    return sorted(set(connection.scalars(select(_lost_disks.c.name))))
+
+
+@TOPIC.procedure("shared")
+def delete_lost_disks(connection: Connection, end_time_ms: int) -> None:
+    connection.execute(delete(_lost_disks).where(_lost_disks.c.time_ms < end_time_ms))
 
 
 @TOPIC.procedure("read")

@@ -203,7 +203,7 @@ def _create_batch_script(engine: Engine, batch: Batch, node: str, sequence: int,
 add_live_batch.create_script = _create_batch_script
 
 
-@TOPIC.procedure("shared")
+@TOPIC.procedure("shared", LONG_TIMEOUT_SECONDS)
 def add_batch(connection: Connection, batch: Batch) -> None:
     """Of several records with one ID, the first counts, unless it is an estimate and a later one is not."""
     has_prompts = any(turn.decision_id for turn in batch.turns)

@@ -33,7 +33,7 @@ from fedrouter.router.messages import PREPARED_VERSION_HEADER, TableInfo
 from fedrouter.router.options import SharedOptions
 from fedrouter.router.queries import Outcome, Query
 from fedrouter.router.settings import NodeSettings, RateWithFeedback
-from fedrouter.router.shared_store.pacing import BatchPacer
+from fedrouter.router.shared_store.pacing import MAX_DELAY_SECONDS, BatchPacer
 from fedrouter.router.state.block_list import BlockList
 from fedrouter.router.state.counters import (
     AUDIT_FAILURE_COUNT,
@@ -294,7 +294,12 @@ class DecisionEngine:
             await self.audit_writer.log.wait_until_finished(sequence := parse_decision_id(batch.first_decision_id)[1])
             self.flush_records(sequence, len(batch.models))
             if delay_seconds := self._batch_pacer.reserve_rows(len(batch.models)):
-                await asyncio.sleep(delay_seconds)
+                await asyncio.sleep(min(delay_seconds, MAX_DELAY_SECONDS))
+
+    def check_batch_backlog(self) -> None:
+        """A server calls this before a batch. A thread's batch waits in `flush_batch` instead."""
+        if self._batch_pacer.is_behind():
+            raise RetryLaterError("the firm store has yet to take the audit records of earlier batches", "overloaded")
 
     def close(self) -> None:
         self.audit_writer.close()

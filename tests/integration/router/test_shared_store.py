@@ -195,7 +195,10 @@ def test_lost_disk_leaves_its_decisions_replayable_with_a_gap_at_their_end(firm)
     report = firm.run_command("audit", "replay")
     stream_id = decisions[0]["decision_id"].partition("-")[0]
     assert (report["is_verified"], report["replayed_count"], report["silent_nodes"]) == (True, 30, [])
-    assert report["gaps"] == [{"stream_id": stream_id, "first_sequence": 20, "count": None, "cause": "crash"}]
+    assert report["gaps"] == [
+        {"stream_id": name, "first_sequence": sequence, "count": None, "cause": "crash"}
+        for name, sequence in ((stream_id, 20), ("node:lost", 0))  # Another worker's stream may be missing whole.
+    ]
     assert firm.run_command("audit", "explain", decisions[-1]["decision_id"])["model"] == decisions[-1]["model"]
 
 
@@ -207,6 +210,8 @@ def test_orderly_stop_sends_the_last_records(firm):
     shutil.rmtree(node.data_directory)
     report = firm.run_command("audit", "replay")
     assert (report["replayed_count"], report["gaps"]) == (10, [])
+    node.start().wait_for_version(1)
+    assert run_statement(firm.store_url, "SELECT name FROM lost_disks") == []
 
 
 def test_fallback_grade_for_a_lost_nodes_blend_gets_its_estimates_from_the_store(firm):

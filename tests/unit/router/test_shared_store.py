@@ -14,9 +14,10 @@ import pytest
 
 from fedrouter.cluster.processes import send_signal
 from fedrouter.cluster.store.postmaster import find_server_processes
-from fedrouter.firm_store import audit
+from fedrouter.firm_store import audit, transaction_size
 from fedrouter.firm_store.blend import get_blend_version
 from fedrouter.firm_store.controls import wait_for_nodes
+from fedrouter.firm_store.core import StoreUnavailableError
 from fedrouter.formats.erasure_log import ErasureEntry, create_erasure_entry
 from fedrouter.router.audit.replay import replay_log
 from fedrouter.router.erasure.blends import BlendStore
@@ -150,3 +151,19 @@ def test_batches_wait_for_a_store_that_takes_their_records_slowly(
     for _ in range(75):
         router.route_batch(embeddings)
     assert 90 * len(embeddings) - count_stored_rows() < 5 * 15_000
+
+
+def test_backlog_reaches_a_store_whose_link_cannot_carry_a_whole_chunk(
+    publisher, open_router, postgres_database_url, monkeypatch
+):
+    def append_slowly(connection, name, content, *arguments, append_chunk=audit.append_chunk.function):
+        if len(content) > 200_000:
+            time.sleep(0.11)
+            raise StoreUnavailableError("the transaction timed out")
+        return append_chunk(connection, name, content, *arguments)
+
+    monkeypatch.setattr(audit.append_chunk, "function", append_slowly)
+    monkeypatch.setattr(transaction_size, "_TARGET_SECONDS", 0.1)
+    publisher.publish_table(1)
+    (router := open_router(store_url=postgres_database_url)).route_batch(create_embeddings(2000))
+    wait_until(lambda: replay_store(router.store, publisher.credentials).replayed_count == 2000)

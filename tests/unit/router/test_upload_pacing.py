@@ -1,5 +1,6 @@
 """The size of the transactions that upload audit records follows the store's speed."""
 
+import heapq
 from types import SimpleNamespace
 
 import pytest
@@ -30,3 +31,17 @@ def test_slow_store_gets_one_chunk_at_once_and_from_then_on(pacer):
     for _ in range(10):
         assert pacer.count_chunks(4096) == 1
         pacer.record_chunk("stream", 4096, -0.25)
+
+
+@pytest.mark.parametrize("caller_count", [1, 4, 32])
+def test_any_number_of_callers_gets_the_stores_rate(monkeypatch, caller_count):
+    """Each caller sends its next batch after the reply, or a second after a refusal."""
+    monkeypatch.setattr(pacing, "time", SimpleNamespace(monotonic=lambda: now))
+    pacer, send_times, row_count = pacing.BatchPacer(), [0.0] * caller_count, 0
+    pacer.rate = 5000
+    while (now := heapq.heappop(send_times)) < 100:
+        delay_seconds = 1.0
+        if not pacer.is_behind():
+            delay_seconds, row_count = min(pacer.reserve_rows(4096), pacing.MAX_DELAY_SECONDS), row_count + 4096
+        heapq.heappush(send_times, now + delay_seconds)
+    assert 100 <= row_count / pacer.rate < 104

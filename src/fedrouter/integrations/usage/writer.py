@@ -17,6 +17,7 @@ from msgspec.structs import replace
 from fedrouter.errors import FedRouterError, RetryLaterError
 from fedrouter.firm_store import leases, usage, usage_resending
 from fedrouter.firm_store.core import FirmStore, RejectedValueError
+from fedrouter.firm_store.transaction_size import TransactionSize
 from fedrouter.formats.erasure_log import ErasedSet
 from fedrouter.formats.usage import Turn, UsageRecord, get_month
 from fedrouter.integrations.shared_step import SharedStep
@@ -67,6 +68,7 @@ class Writer:
         self._heartbeat_time, self._start_time = -math.inf, get_time()
         self._confirmed_sequence, self._has_batch_failed = 0, False  # Of the last heartbeat.
         self._resend_start_time = self._resend_deadline = -math.inf
+        self._batch_size = TransactionSize(MAX_BATCH_SIZE)
         self._snapshot_state: object = None
         # A reply that ends before a shared store has its turn lets the conversation change its model. So it outwaits
         # both attempts of a commit, and a store that is only slow does not pass for a failed one.
@@ -218,8 +220,8 @@ class Writer:
             with self.mutex:
                 if self._dropped_sequence:
                     continue
-                entries = list(itertools.islice(self._pending_entries, MAX_BATCH_SIZE))
-                turns = [self._pending_turns.popleft() for _ in range(min(len(self._pending_turns), MAX_BATCH_SIZE))]
+                entries = list(itertools.islice(self._pending_entries, max_count := self._batch_size.row_count))
+                turns = [self._pending_turns.popleft() for _ in range(min(len(self._pending_turns), max_count))]
                 is_complete = len(entries) == len(self._pending_entries) and not self._pending_turns
                 sequence = self._sequence if is_complete else self._shipped_sequence
             if not (
@@ -273,7 +275,8 @@ class Writer:
     def _store_batch(self, batch: usage.Batch, sequence: int, is_complete: bool) -> None:
         self._has_batch_failed = True
         try:
-            self._store.run(usage.add_live_batch, batch, self._node_name, sequence, is_complete)
+            with self._batch_size.measure_transaction(max(len(batch.records), len(batch.turns))):
+                self._store.run(usage.add_live_batch, batch, self._node_name, sequence, is_complete)
         except RejectedValueError:
             add_batch(self._store, batch)
             self._store.run(

@@ -137,6 +137,7 @@ class BatchRouter:
 
     def _route_batch(self, head: RequestHead, body: memoryview) -> Steps:
         engine = self._engine
+        engine.check_batch_backlog()
         table = engine.get_table()
         if is_raw_batch(head):
             engine.check_version(table, decode_query_options(head.query)[0])

@@ -9,11 +9,13 @@ from io import FileIO
 import numpy as np
 
 from fedrouter.errors import FedRouterError, InvalidAuditLogError, RetryLaterError
-from fedrouter.firm_store import audit, files
+from fedrouter.firm_store import audit, controls, files
 from fedrouter.firm_store.audit import SegmentStatus
 from fedrouter.firm_store.core import FirmStore
+from fedrouter.firm_store.transaction_size import TransactionSize
 from fedrouter.formats.erasure_log import ErasureEntry, merge_entries
 from fedrouter.formats.federation import get_time_ms
+from fedrouter.formats.signatures import compute_digest
 from fedrouter.router.audit.label_sets import LabelTable, read_label_table
 from fedrouter.router.audit.reader import count_records, get_record_size
 from fedrouter.router.audit.segments import (
@@ -53,7 +55,7 @@ class AuditUploader:
         self, settings: NodeSettings, follower_id: str | None = None, pacer: UploadPacer | None = None
     ) -> None:
         self.uploaded_segments: set[Segment] = set()  # They have no writer, and the store needs none of their records.
-        self._pacer = pacer
+        self._pacer, self._transaction_size = pacer, TransactionSize(CHUNK_ROW_COUNT)
         self._settings, self._store, self._directory = settings, settings.store, settings.data_directory
         self._follower_id, self._erasure_log = follower_id, open_erasure_log(settings.data_directory)
         self._erasure_count = 0
@@ -82,6 +84,7 @@ class AuditUploader:
 
     def delete_expired_records(self) -> None:
         now_ms = int(1000 * get_retention_time(self._directory))
+        self._store.run(controls.delete_lost_disks, now_ms - self._settings.audit_retention_days * _DAY_MS)
         if not self._store.run(audit.delete_expired_segments, now_ms):
             self._store.run(files.delete_expired_files, now_ms)
 
@@ -132,14 +135,18 @@ class AuditUploader:
         while stored != status and not (stored and (stored.is_final or stored.size > size)):
             start, start_time = stored.size if stored else 0, time.monotonic()
             chunk_size = CHUNK_ROW_COUNT * record_size
-            end = min(size, start + chunk_size * (self._pacer.count_chunks(CHUNK_ROW_COUNT) if self._pacer else 1))
+            if (row_count := self._transaction_size.row_count) == CHUNK_ROW_COUNT and self._pacer:
+                row_count *= self._pacer.count_chunks(CHUNK_ROW_COUNT)
+            end = min(size, start + row_count * record_size)
             content = self._read_records(segment, file, header, start, end) if header else b""
             if len(content) < end - start:
                 return  # The writer has removed records that it could not flush.
             new_status = status._replace(size=end, is_final=is_final and end == size)
             keys = _list_chunk_keys(header, start, content, chunk_size) if header else {}
             arguments = segment.get_name(), content, new_status, expiry_ms, self._erasure_count, keys
-            if (result := self._store.run(audit.append_chunk, *arguments)) is None:
+            with self._transaction_size.measure_transaction((end - start) // (record_size or 1)):
+                result = self._store.run(audit.append_chunk, *arguments)
+            if result is None:
                 self._erasure_count = exchange_erasures(self._store, self._directory)
             elif result.size < start:
                 self.clear_cache()
@@ -210,12 +217,17 @@ def save_redacted_chunks(
         store.run(audit.redact_chunks, name, page, create_key_lister(parse_header(status.header, name)))
 
 
+def compute_node_key(settings: NodeSettings) -> str:
+    return compute_digest(os.fsencode(f"{settings.name}\0{settings.data_directory.resolve()}"))
+
+
 def upload_closed_stream(settings: NodeSettings, stream_id: str) -> None:
     """Let an orderly stop lose no record, even if the disk goes with the process. A later start repeats a failure."""
     if settings.store.is_shared:
         # A transaction starts a timer, which an exiting interpreter refuses with RuntimeError.
         with contextlib.suppress(FedRouterError, OSError, RuntimeError):
             AuditUploader(settings).upload_segments(stream_id)
+            settings.store.run(controls.record_orderly_stop, compute_node_key(settings))
 
 
 class StoredSegments:
@@ -252,6 +264,9 @@ class StoredSegments:
 
     def list_rotated_streams(self) -> set[str]:
         return set()
+
+    def list_lost_disks(self) -> list[str]:
+        return self._store.run(controls.list_lost_disks)
 
 
 @contextlib.contextmanager

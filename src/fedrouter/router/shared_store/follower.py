@@ -3,7 +3,6 @@
 import contextlib
 import functools
 import logging
-import os
 import secrets
 import threading
 import time
@@ -18,7 +17,6 @@ from fedrouter.firm_store.erasure_lease import hold_erasure_lease
 from fedrouter.firm_store.membership import SHARED_MARKER_NAME, read_marker, write_marker
 from fedrouter.formats.federation import get_time_ms
 from fedrouter.formats.messages import Block, Blocks
-from fedrouter.formats.signatures import compute_digest
 from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.router.audit.segments import Segment
 from fedrouter.router.erasure.follower import has_incomplete_entries
@@ -26,7 +24,7 @@ from fedrouter.router.erasure.log import ErasureCopies, exchange_erasures
 from fedrouter.router.erasure.stored import finish_store_erasures
 from fedrouter.router.feedback.stored import GradeSharing, StoredFeedback
 from fedrouter.router.settings import NodeSettings
-from fedrouter.router.shared_store.audit import AuditUploader
+from fedrouter.router.shared_store.audit import AuditUploader, compute_node_key
 from fedrouter.router.shared_store.blend import BlendExchange
 from fedrouter.router.shared_store.pacing import UploadPacer
 from fedrouter.router.shared_store.sent_usage import send_missing_usage
@@ -68,7 +66,7 @@ class StoreFollower:
         self._state: controls.FirmState | None = None
         self._is_reachable = self._has_controls = self._has_had_outage = False
         self._first_poll_event = threading.Event()
-        node_key = compute_digest(os.fsencode(f"{settings.name}\0{settings.data_directory.resolve()}"))
+        node_key = compute_node_key(settings)
         self._report = controls.NodeReport(follower_id=secrets.token_hex(8), node_key=node_key, name=settings.name)
         self._pacer = UploadPacer(functools.partial(self._set_word, STORE_BATCH_RATE))
         self._uploader = AuditUploader(settings, self._report.follower_id, self._pacer)
@@ -140,6 +138,7 @@ class StoreFollower:
 
     def _poll_store(self) -> None:
         start_time, report = time.time(), self._report
+        report.disk_signature = get_file_signature(self._marker_paths[0])
         with contextlib.suppress(OSError):
             report.judge_model = get_judge_model_path(self._settings.data_directory).read_text("utf-8", "replace")
         try:

@@ -5,7 +5,7 @@ from collections.abc import Callable
 
 # The rest of the uploader's time is for single queries, and for a backlog.
 _BATCH_SHARE = 0.8
-_BURST_SECONDS, _MAX_DELAY_SECONDS = 0.5, 2.0
+_BURST_SECONDS, MAX_DELAY_SECONDS = 0.5, 2.0
 # The time of a smaller chunk is mostly that of its transaction.
 _MIN_CHUNK_ROW_COUNT = 1024
 # The weight of the earlier chunks in the measured rate, and the chunk that is assumed before the first.
@@ -56,9 +56,11 @@ class BatchPacer:
         self._end_time = 0.0  # When the store will have the batches so far.
 
     def reserve_rows(self, row_count: int) -> float:
-        """Return the seconds for which the reply to a batch must wait."""
-        if not (rate := self.rate):
-            return 0.0
+        """Return the seconds until the store has all but a burst of the batches so far."""
         now = time.monotonic()
-        self._end_time = min(max(self._end_time, now) + row_count / rate, now + _BURST_SECONDS + _MAX_DELAY_SECONDS)
+        self._end_time = max(self._end_time, now) + row_count / rate if (rate := self.rate) else now
         return max(self._end_time - now - _BURST_SECONDS, 0.0)
+
+    def is_behind(self) -> bool:
+        """Whether a server must refuse batches, because a reply waits at most MAX_DELAY_SECONDS."""
+        return self._end_time > time.monotonic() + _BURST_SECONDS + MAX_DELAY_SECONDS
