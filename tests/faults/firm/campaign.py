@@ -69,8 +69,12 @@ _LIMITED_TEAM = "limited-team"
 
 @contextlib.contextmanager
 def run_process(*command):
-    """Yield the JSON object that the process prints at its start. It must exit 0 after SIGTERM."""
-    with subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE, cwd=Path(__file__).parents[3]) as process:
+    """Yield the JSON object that the process prints at its start. It must exit 0 after SIGTERM.
+
+    It has a session of its own, as each node has, because the scheduler shares the CPUs among sessions.
+    """
+    options = {"stdout": subprocess.PIPE, "cwd": Path(__file__).parents[3], "start_new_session": True}
+    with subprocess.Popen(list(map(str, command)), **options) as process:
         try:
             yield json.loads(process.stdout.readline())
         finally:
@@ -170,10 +174,13 @@ def run_workload(cluster, operations, proxies, budgets, arguments):
     with contextlib.ExitStack() as stack:
         for index in range(arguments.caller_processes):
             stack.enter_context(run_process(sys.executable, "-m", "tests.faults.firm.callers", settings_path, index))
+        # The longest sessions must have reached their steady state.
+        warm_time = time.monotonic() + 6 * arguments.stream_seconds * arguments.full_load
         revocable_users = [key.user for key in settings.revocable_keys]
         with operations.run_loops(settings.blockable_models, revocable_users, arguments.max_erasures):
             # Once a fault has cost a worker's leases, a budget may end with 503 instead.
             wait_until(lambda: has_spent_budget(operations.directory / "history"), 120, interval_seconds=0.5)
+            time.sleep(max(warm_time - time.monotonic(), 0))
             for name in schedule:
                 time.sleep(arguments.gap_seconds)
                 injector.inject_faults(name)

@@ -9,8 +9,6 @@ from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
-import psycopg
-
 from fedrouter.cluster.info import load_cluster_info
 from fedrouter.cluster.launcher import start_store
 from fedrouter.cluster.layout import FIRM_PREFIX, get_coordinator_directory, get_store_directory
@@ -33,7 +31,6 @@ from tests.faults.injector import FaultInjector
 from tests.faults.processes import ProcessControl, erase_third_floors, is_ready, step_clocks
 from tests.faults.recording_proxy import LinkFault
 from tests.support.cluster import run_command, wait_until
-from tests.support.firm_store import run_statement
 
 NODE_FAULT_KINDS = ("kill", "kill_child", "pause", "partition", "lost_replies", "reboot", "old_disk", "empty_disk")
 NODE_FAULT_KINDS += ("partitioned_kill", "partitioned_disk_loss", "disk_loss_without_commands", "clock_step")
@@ -260,8 +257,12 @@ class FirmFaultInjector(FaultInjector):
 
         def run_repeatedly(statement):
             def try_statement():
-                with contextlib.suppress(psycopg.OperationalError):
-                    return run_statement(self.cluster.store_url, f"SET lock_timeout = 500; {statement}") or True
+                with contextlib.suppress(StoreUnavailableError), FirmStore(self.cluster.store_url) as store:
+                    return store.run(controls.TOPIC.procedure("shared")(run_statement))
+
+            def run_statement(connection):
+                connection.exec_driver_sql("SET LOCAL lock_timeout = 500")
+                return connection.exec_driver_sql(statement) is not None
 
             wait_until(try_statement, RECOVERY_TIMEOUT_SECONDS)
 
