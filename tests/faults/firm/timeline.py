@@ -1,7 +1,7 @@
 """Relates a firm's calls to the faults that were in force."""
 
-from functools import cached_property  # noqa: TID251
 from collections import Counter, defaultdict
+from functools import cached_property  # noqa: TID251
 
 from tests.faults.firm.history import (
     JUDGE_MODEL,
