@@ -27,8 +27,9 @@ from fedrouter.router.shared_store.audit_erasure import StoredAuditStore
 from fedrouter.router.shared_store.blend import BlendExchange, publish_blend
 from fedrouter.router.shared_store.tables import load_stored_table
 from fedrouter.router.state.table_loader import load_served_table
+from fedrouter.router.state.table_store import get_table_path
 from tests.support.cluster import wait_until
-from tests.support.firm_store import stop_database
+from tests.support.firm_store import run_statement, stop_database
 from tests.support.routing import create_blend, create_embeddings
 from tests.unit.router.test_stored_formats import CREDENTIALS, DATA_DIRECTORY, FIXTURE_DIRECTORY
 
@@ -167,3 +168,19 @@ def test_backlog_reaches_a_store_whose_link_cannot_carry_a_whole_chunk(
     publisher.publish_table(1)
     (router := open_router(store_url=postgres_database_url)).route_batch(create_embeddings(2000))
     wait_until(lambda: replay_store(router.store, publisher.credentials).replayed_count == 2000)
+
+
+def test_blended_decisions_replay_from_the_store_although_the_node_never_saved_their_table(
+    publisher, open_router, postgres_database_url
+):
+    table = publisher.publish_table(1)
+    router = open_router(store_url=postgres_database_url)
+    publish_blend(router.store, blend := create_blend(table))
+    wait_until(lambda: router.table.blend_digest == blend.digest)
+    router.route_batch(create_embeddings(5))
+    router.close()
+    run_statement(postgres_database_url, "DELETE FROM files WHERE name LIKE 'tables/1/%'")
+    get_table_path(router.data_directory, 1).unlink()
+    AuditUploader(router.settings).upload_segments()
+    report = replay_store(router.store, publisher.credentials)
+    assert (report.errors, report.replayed_count) == ([], 5)

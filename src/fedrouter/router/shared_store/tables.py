@@ -10,6 +10,7 @@ from fedrouter.firm_store.core import FirmStore
 from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.embedder import EmbedderSpec
 from fedrouter.formats.federation import get_time_ms
+from fedrouter.formats.files import create_private_directory, write_file_atomically
 from fedrouter.formats.signatures import compute_digest
 from fedrouter.formats.table import decode_table
 from fedrouter.policy.table.routing_table import RoutingTable
@@ -57,6 +58,12 @@ def store_audited_table(settings: NodeSettings, key: files.BlendedTable, expiry_
     store, directory = settings.store, settings.data_directory
     name = key.get_stored_name()
     if store.run(files.extend_files, [name], expiry_ms):
+        # A table that the node took on a full disk can have been replaced before it was saved.
+        path = get_table_path(directory, key.version)
+        if not path.exists() and (content := store.run(files.load_file, files.get_table_name(key.version))):
+            with contextlib.suppress(OSError):
+                create_private_directory(path.parent)
+                write_file_atomically(path, content)
         with contextlib.suppress(FileNotFoundError):
             if (content := _read_audited_table(directory, settings.credentials, key)) is not None:
                 store.run(files.add_file, name, content, expiry_ms)
