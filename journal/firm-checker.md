@@ -10,6 +10,7 @@ other traffic. `tests/faults/firm/` was written apart from the product, from the
 | Promise | Check |
 |---|---|
 | A completed call is billed to its user, team, client and matter, at the provider's cost. It is lost only with a disk that could not reach the store, and the report then lists a gap | `check_completed_calls_are_billed_to_their_user_and_matter` |
+| A cancelled call is billed for its input, exactly if it has a file, and each call of the judge has a record | `check_cancelled_calls_are_billed`, `check_judge_is_billed` |
 | It is billed once. A call that broke off is billed too, unless its disk was lost | `check_each_delivery_has_one_usage_record`, `check_report_counts_each_record_once` |
 | A budget of the firm, a team or a key holds within 1% of what the provider bills, and refuses only when it is spent | `check_budgets_hold`, `check_budgets_refuse_only_when_spent` |
 | Any gateway accepts any grade, and an acknowledged one is kept once | `check_every_grade_is_accepted`, `check_acknowledged_grades_are_kept_once` |
@@ -32,7 +33,9 @@ other traffic. `tests/faults/firm/` was written apart from the product, from the
 | Old disks | The kill waits until a block, an erasure, a revocation and a round have followed the copy | A fixed delay, after which the old disk may lack nothing |
 | Times | Three allowances for a busy machine: 10 s for a running worker to read a change that no command confirmed, 2 s to reconnect, 2 s for a judge's call in transit. A restarted node gets none | None at all. The product promises a polling rate, not a deadline |
 | The machine's own disk | A probe records each `fsync` over 2 s, which then counts as an outage of the store. One over 6 s permits `audit_failed`. A run fails if one stall lasts 20 s, or all cover a quarter of the load | Trusting the refusal's text: a false stall would read the same. Excusing stalls without a bound, as at first, under which a machine that always stalls passes |
-| A store from a backup | A subset of the checks, for what the nodes give back | Excusing each lost write in each check |
+| A store from a backup | All checks, once the nodes have sent what it lost | A subset, as at first, which hid [a spent budget's new lease](bug-restored-store-leases-spent-money.md) |
+
+[The run at full load](firm-campaign-at-full-load.md) changed some of these: the two allowances for a busy machine now need `--busy-machine`.
 
 ## Bugs in the product
 
@@ -87,8 +90,8 @@ Erasing one matter whose requests continue took 15 to 131 s in these runs, also 
 
 [The independent check](independent-check.md) has since added power losses, full disks, the nodes' clock steps, rotations and restrictions.
 
-- A step of the store's own clock; a partition between the store's own servers; two faults at once, except with the coordinator.
-- The Responses and Messages APIs, the LiteLLM plug-in, an in-process `Router`, rate limits, several endpoints, failing providers and reloads.
+- A step of the store's own clock; a partition between the store's own servers.
+- Tool exchanges in the Responses and Messages APIs, the LiteLLM plug-in, an in-process `Router`, rate limits, several endpoints, failing providers and reloads.
 - Erasure by client or decision ID, and its effect on uploads, blends and a hosted embedder. The other campaigns and `tests/integration/test_ledger_copy.py` have these.
 - That a client's upload is sent only after its ledger is copied, and a lone machine's catch-up from a backup.
-- The amount of a lost lease, and the turn of a month.
+- The amount of a lost lease.

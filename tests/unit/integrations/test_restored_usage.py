@@ -27,9 +27,17 @@ from fedrouter.router.shared_store import sent_log
 from fedrouter.router.shared_store.sent_usage import SentBatch, SentUsage, redact_sent_usage, send_missing_usage
 from tests.support.cluster import wait_until
 from tests.support.firm_store import save_store_backup
-from tests.support.usage import commit_records, create_record, list_monthly_totals, stop_store, write_records
+from tests.support.usage import (
+    age_heartbeats,
+    commit_records,
+    create_record,
+    list_monthly_totals,
+    stop_store,
+    write_records,
+)
 
 pytestmark = pytest.mark.replicated
+ONLY_COPY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the lost disk had the only copy")
 
 
 @pytest.fixture
@@ -198,3 +206,15 @@ def test_call_log_keeps_a_record_until_the_sent_log_is_flushed(store, tmp_path):
         recorder.append_record(create_record("d-0", 2.0))
         wait_until(lambda: not has_logged_records())
         assert results[:1] == [True]
+
+
+@pytest.mark.parametrize("may_be_gap", [True, pytest.param(False, marks=ONLY_COPY)])
+def test_usage_of_an_outage_outlasts_the_loss_of_its_disk(store, tmp_path, may_be_gap):
+    with contextlib.closing(UsageRecorder(store, tmp_path, "node")) as recorder:
+        commit_records(recorder)
+        with stop_store(store):
+            recorder.append_record(create_record("d-0", 2.0))
+            asyncio.run(recorder.flush_records())
+            recorder.close()
+    age_heartbeats(store)  # Nothing reads the directory again.
+    assert read_spend(store) == 2 or (may_be_gap and list_gaps(store, None, get_month(time.time())))
