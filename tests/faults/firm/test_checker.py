@@ -219,6 +219,7 @@ CORRUPTIONS = {
     "check_conversations_and_tool_exchanges_keep_their_model": [
         lambda example: example.change_event("follow_up", model="c"),
         lambda example: example.change_event("tool_result", model="c"),
+        lambda example: example.change_event("follow_up", model="c", matter="erased"),
         lambda example: (
             example.add_fault("store", "kill", "postgres", 15, 25),
             example.change_event("follow_up", model="c", node="g0"),
@@ -273,6 +274,7 @@ CORRUPTIONS = {
 }
 PERMITTED_CHANGES = [
     lambda example: None,
+    lambda example: example.add_answer("late", 200, kind="follow_up", previous_id="erased", matter="erased", model="c"),
     lambda example: example.add_refused_wait(-30, 30.5),
     lambda example: example.change_record("cancelled-0", is_estimate=True),
     lambda example: (example.add_month_turn(), example.add_answer("renewed", 38, user="limited")),
