@@ -84,5 +84,5 @@ was killed with SIGKILL while it wrote each of its three steps, and then release
 
 - Each step scans the stored signatures and identifiers and reads most blocks, so a part of the time is quadratic. The early steps took 14 s and the late ones 19 s, so that part is about 60 of the 574 s. A row takes 29 µs, against 23 in a log of 2 million.
   An index on disk would remove it.
-- A rotation, an erasure, an edit and the answer to a hold still load the whole ledger, which takes over 5.7 GB for 20 million rows. `test_rotation_erasure_or_edit_does_not_load_the_whole_ledger` is an expected failure.
+- A rotation, an erasure, an edit and the answer to a hold still load the whole ledger, which takes over 5.7 GB for 20 million rows, now [in temporary files](whole-ledger-memory.md). `test_rotation_erasure_or_edit_does_not_load_the_whole_ledger` is an expected failure.
 - The wide search of a later round falls back to the whole ledger above 524,288 affected queries.

@@ -1,13 +1,17 @@
 """The ledger on disk: blocks, damage, the lock and the committed fixture."""
 
+import mmap
+import os
 import shutil
 from pathlib import Path
+from types import SimpleNamespace
 
 import numpy as np
 import pandas as pd
 import pytest
 
 from fedrouter import summarize_log
+from fedrouter.client.erasure.erase import erase_rows
 from fedrouter.client.identity.row_identifier import find_text_queries
 from fedrouter.client.ledger import store as ledger_store
 from fedrouter.client.ledger.blocks import BlockLayout, StoredArrays
@@ -176,3 +180,21 @@ def test_ledger_of_format_version_2_recognizes_rows_that_are_redacted_at_the_upg
             models=MODELS,
             settings=ReleaseSettings(expired_round_count=0),
         )
+
+
+@pytest.mark.parametrize("free_size", [1 << 40, 0])
+def test_large_ledger_is_loaded_into_temporary_files_and_gives_the_same_summaries(tmp_path, monkeypatch, free_size):
+    def run_history(directory):
+        directory.mkdir()
+        summaries = [summarize(ROWS, directory), summarize(ROWS[len(ROWS) // 4 :], directory)]
+        erase_rows(directory, {"query_id": [ROWS.query_id[-1]]})
+        return [summary.to_bytes() for summary in (*summaries, summarize(ROWS, directory))]
+
+    monkeypatch.setattr("fedrouter.client.ledger.store.BLOCK_SIZE", 4096)
+    expected_contents = run_history(tmp_path / "memory")
+    monkeypatch.setattr("fedrouter.client.ledger.mapped_arrays.MIN_MAPPED_LEDGER_SIZE", 1)
+    monkeypatch.setattr("shutil.disk_usage", lambda _: SimpleNamespace(free=free_size))
+    assert run_history(tmp_path / "mapped") == expected_contents
+    ledger = LedgerStore(tmp_path / "mapped").load_ledger()
+    assert isinstance(ledger.evaluations.buffer.base, mmap.mmap) == (free_size > 0)
+    assert sorted(os.listdir(tmp_path / "mapped")) == sorted(os.listdir(tmp_path / "memory"))

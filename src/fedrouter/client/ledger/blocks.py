@@ -6,12 +6,15 @@ from typing import TypeVar
 
 import msgspec
 import numpy as np
+from numpy.typing import DTypeLike
 
 from fedrouter.client.ledger.state import concatenate_records, get_bytes
 from fedrouter.errors import LedgerError
 from fedrouter.numerics.arrays import Array
 
 ResultT = TypeVar("ResultT")
+# Called with a shape and a dtype.
+Allocator = Callable[[tuple[int, ...], DTypeLike], Array]
 
 # Up to this many of an array's last bytes stay in the manifest, so that a small ledger is one file, and a small round
 # writes no block.
@@ -54,13 +57,13 @@ class StoredArrays:
     def get_block_length(self, template: Array) -> int:
         return max(self.layout.block_size // _get_entry_size(template), 1)
 
-    def read_array(self, name: str, template: Array) -> Array:
+    def read_array(self, name: str, template: Array, allocate: Allocator = np.empty) -> Array:
         digests, tail = self.layout.block_digests.get(name, []), self.tails.get(name, np.empty(0, np.uint8))
         size, count = self.get_block_length(template) * _get_entry_size(template), self.get_count(name)
         if name not in self.layout.entry_counts:
             count = (len(digests) * (size := self.layout.block_size) + len(tail)) // _get_entry_size(template)
         # Spare capacity occupies no memory, and spares a pass from copying the array.
-        values = np.empty((count + count // 2, *template.shape[1:]), template.dtype)[:count]
+        values = allocate((count + count // 2, *template.shape[1:]), template.dtype)[:count]
         content = get_bytes(values)
         if not 0 <= len(content) - len(tail) <= len(digests) * size:
             raise LedgerError(

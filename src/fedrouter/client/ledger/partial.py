@@ -10,7 +10,7 @@ from typing import Any
 import numpy as np
 
 from fedrouter.client.identity.signature_search import PartitionedSignatures
-from fedrouter.client.ledger.blocks import StoredArrays
+from fedrouter.client.ledger.blocks import Allocator, StoredArrays
 from fedrouter.client.ledger.registration import find_present_queries
 from fedrouter.client.ledger.state import (
     CELL_TOTAL_DTYPE,
@@ -20,6 +20,7 @@ from fedrouter.client.ledger.state import (
     PartialLedgerError,
     Totals,
     TotalsHeader,
+    compress_records,
     concatenate_records,
     get_bytes,
 )
@@ -252,10 +253,12 @@ class PartialLedger(Ledger):
             self.require_all_records(f"record_count={count} records are affected")
 
 
-def read_whole_ledger(ledger: Ledger, stored: StoredArrays, totals_header: TotalsHeader | None) -> None:
+def read_whole_ledger(
+    ledger: Ledger, stored: StoredArrays, totals_header: TotalsHeader | None, allocate: Allocator
+) -> None:
     """Fill the arrays of the empty `ledger`."""
     for name, array in ledger.get_arrays().items():
-        values = stored.read_array(name, array.buffer)
+        values = stored.read_array(name, array.buffer, allocate)
         array.buffer, array.count = values if values.base is None else values.base, len(values)
         indices, patches = _read_patches(stored, name, values)
         values[indices] = patches
@@ -263,7 +266,8 @@ def read_whole_ledger(ledger: Ledger, stored: StoredArrays, totals_header: Total
         _add_absent_passes(ledger, totals_header.pass_count)
         if totals_header.dropped_segment_ids:
             rows = ledger.rows.values
-            ledger.rows.replace(rows.compress(~np.isin(rows["segment"], totals_header.dropped_segment_ids)))
+            is_kept = ~np.isin(rows["segment"], totals_header.dropped_segment_ids)
+            ledger.rows.count = len(compress_records(rows, is_kept))
 
 
 def write_whole_ledger(ledger: Ledger, stored: StoredArrays) -> None:

@@ -26,7 +26,8 @@ import msgspec
 import numpy as np
 import xxhash
 
-from fedrouter.client.ledger.blocks import BlockLayout, StoredArrays
+from fedrouter.client.ledger.blocks import Allocator, BlockLayout, StoredArrays
+from fedrouter.client.ledger.mapped_arrays import create_mapped_array, should_map_ledger
 from fedrouter.client.ledger.migration import (
     LEDGER_FORMAT_VERSION,
     EarlierHeader,
@@ -199,7 +200,11 @@ class LedgerStore:
         if self._has_ledger():
             manifest, tails = self._load_manifest()
             ledger = create_empty_ledger(manifest.header, manifest.format_version)
-            read_whole_ledger(ledger, self._open_arrays(manifest, tails), manifest.totals)
+            size = manifest.block_size * sum(map(len, manifest.block_digests.values()))
+            allocate: Allocator = np.empty
+            if should_map_ledger(self.directory, size):
+                allocate = partial(create_mapped_array, self.directory)
+            read_whole_ledger(ledger, self._open_arrays(manifest, tails), manifest.totals, allocate)
             upgrade_ledger(ledger, manifest.format_version)
         ledger.is_stored = True
         return ledger
