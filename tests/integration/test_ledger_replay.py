@@ -2,6 +2,7 @@
 
 import csv
 import json
+import os
 import shutil
 from types import SimpleNamespace
 
@@ -15,7 +16,7 @@ from fedrouter.client.erasure.erase import erase_rows
 from fedrouter.client.ledger.checkpoint import get_checkpoint_path
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.settings import ReleaseSettings
-from fedrouter.client.upload import replay
+from fedrouter.client.upload import release_records, replay
 from fedrouter.client.upload.blend_refresh import BlendRefresher
 from fedrouter.client.upload.pass_inputs import DIRECTORY_NAME
 from fedrouter.client.upload.preview import preview_upload
@@ -153,20 +154,31 @@ def test_backup_repeats_an_upload_whose_rows_have_since_passed_the_maximum_age(f
     assert firm.read_uploads("backup")[:-1] == firm.read_uploads("state")
 
 
+def test_rows_of_a_writable_log_stay_until_they_pass_the_maximum_age(firm, monkeypatch):
+    now_ms = get_time_ms() // 3_600_000 * 3_600_000 + 1000
+    monkeypatch.setattr("fedrouter.client.uploader.get_time_ms", lambda: now_ms)
+    frame = pd.read_parquet(create_rows(300, 1, models=MODELS).write_parquet(firm.directory / "logs/1.parquet"))
+    frame.assign(timestamp=now_ms - 86_400_000 + 1000).to_parquet(firm.directory / "logs/1.parquet")
+    firm.upload_file(None, settings=ReleaseSettings(max_age_days=1))
+    assert Summary.from_bytes(firm.read_uploads("state")[-1]).counts.sum() > 400
+
+
 def test_backup_of_a_read_only_log_finds_the_age_limit_of_a_pass_in_the_middle_of_its_round(firm, monkeypatch):
     """Rows pass the maximum age in each hour, so the times of the round's start and end give other uploads."""
 
-    def set_clock(hour_count):
+    def set_clock(minute_count):
         for module in ("uploader", "summarize.summarizer", "upload.replay"):
-            monkeypatch.setattr(f"fedrouter.client.{module}.get_time_ms", lambda: start_ms + hour_count * 3_600_000)
+            monkeypatch.setattr(f"fedrouter.client.{module}.get_time_ms", lambda: start_ms + minute_count * 60_000)
 
     settings, start_ms = ReleaseSettings(max_age_days=1), get_time_ms()
     frame = pd.read_parquet(create_rows(600, 1, models=MODELS).write_parquet(firm.directory / "logs/1.parquet"))
     frame.assign(timestamp=start_ms - 86_400_000 + 60_000 * frame.index).to_parquet(firm.directory / "logs/1.parquet")
-    set_clock(3)
+    set_clock(210)
+    # Permissions do not stop root.
+    monkeypatch.setattr(release_records, "os", SimpleNamespace(**vars(os) | {"access": lambda *_: False}))
     firm.upload_file(None, settings=settings)
     shutil.rmtree(firm.directory / "logs" / DIRECTORY_NAME)
-    set_clock(6)
+    set_clock(360)
     list_releases = replay.list_lost_releases
     monkeypatch.setattr(
         replay,

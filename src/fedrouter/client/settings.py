@@ -11,7 +11,7 @@ from fedrouter.numerics.cores import count_usable_cores
 
 _MAX_DEFAULT_THREAD_COUNT = 8
 _DAY_MS = 86_400_000
-# A maximum age of at least a day advances in these steps, so a backup can try each limit that a round has had.
+# See `ReleaseSettings.rounds_max_age`.
 AGE_STEP_MS = 3_600_000
 
 RowIdentity = Literal["query_id", "timestamp", "embedding"]
@@ -26,6 +26,10 @@ class ReleaseSettings:
     `max_age_days` retires evidence by age, which follows drift sooner. It is off by default because rotating the log
     has the same effect, and a default would silently drop an archive. Set it for a log that is never rotated. See
     journal/release-ledger.md.
+
+    With `rounds_max_age`, a maximum age of at least a day advances in whole hours, so evidence leaves up to an
+    hour early. An upload sets it for a read-only log, so that a backup can try each limit that a round has had. See
+    journal/bug-read-only-log-has-no-pass-time.md.
 
     `expired_round_count` is the number of uploads that repeat a released sum after a rotation has dropped its rows. By
     default, a log with routed rows has no limit, because they cannot replace those sums, and any other log has 0. See
@@ -48,6 +52,7 @@ class ReleaseSettings:
     max_centroid_count: int = MAX_CENTROID_COUNT
     queries_per_centroid: int = 40
     max_age_days: float | None = None
+    rounds_max_age: bool | None = None
     expired_round_count: int | None = None
     accepted_embedding_space: str | None = None
     row_identity: RowIdentity | None = None
@@ -76,10 +81,10 @@ class ReleaseSettings:
             raise InvalidInputError(f"max_age_days={self.max_age_days}, expected above 0 and below 1000000")
 
     def get_min_time_ms(self, now_ms: int) -> int:
-        """Return the Unix time before which a row is too old to be released. It is up to AGE_STEP_MS late."""
+        """Return the Unix time before which a row is too old to be released."""
         if self.max_age_days is None:
             return 0
-        step_end_ms = now_ms + -now_ms % AGE_STEP_MS if self.max_age_days >= 1 else now_ms
+        step_end_ms = now_ms + -now_ms % AGE_STEP_MS if self.rounds_max_age and self.max_age_days >= 1 else now_ms
         return max(0, step_end_ms - round(self.max_age_days * _DAY_MS))
 
     def get_thread_count(self) -> int:

@@ -28,7 +28,7 @@ from fedrouter.client.summarize.summarizer import (
     update_ledger,
 )
 from fedrouter.client.upload.pass_inputs import PassInputs, save_pass_inputs
-from fedrouter.client.upload.release_records import save_release_inputs
+from fedrouter.client.upload.release_records import is_log_read_only, save_release_inputs
 from fedrouter.client.upload.replay import replay_lost_uploads
 from fedrouter.client.upload.session import LedgerSession, fetch_status, fetch_table, open_session
 from fedrouter.client.upload.trusted_key import TrustedKey
@@ -215,6 +215,8 @@ def create_round_summary(
     status, open_round = session.status, session.status.open_round
     firm_id, pool = session.connection.credentials.name, (open_round or status).models
     set_default_embedder(source, status.embedder, session.connection.fetch_file)
+    if settings.rounds_max_age is None:
+        settings = replace(settings, rounds_max_age=is_log_read_only(session.store))
     ledger.disclosed_sequence = session.find_disclosed_sequence(ledger.header)
     periods = Periods(status.table_version or INITIAL_PERIOD, status.discarded_periods)
     follow_embedding_space(ledger, source, pool, status.embedding_space, settings, periods)
@@ -232,6 +234,9 @@ def _catch_up_ledger(
 ) -> None:
     def summarize_again(ledger: Ledger, source: LogSource, inputs: PassInputs) -> Summary:
         limits = msgspec.structs.asdict(inputs.limits) if inputs.limits else {}
+        if limits:
+            # The log was writable at that pass.
+            limits["rounds_max_age"] = bool(settings.rounds_max_age)
         earlier_settings = replace(apply_federation_floors(session, settings), **limits)
         return create_round_summary(session, ledger, source, earlier_settings, inputs.start_ms)[0]
 

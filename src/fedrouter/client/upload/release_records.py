@@ -46,6 +46,12 @@ def find_record_directory(store: LedgerStore) -> Path | None:
     return None
 
 
+def is_log_read_only(store: LedgerStore) -> bool:
+    """Return whether a backup needs records that cannot be written."""
+    directory = find_record_directory(store)
+    return directory is not None and not os.access(directory if directory.exists() else directory.parent, os.W_OK)
+
+
 def save_release_inputs(store: LedgerStore, header: LedgerHeader, *erasures: ErasureEntry) -> None:
     """Record the latest release of the committed `header`. Only a backup depends on this, so a failure is no error."""
     has_upload = any(release.kind == "upload" for release in header.releases[:-1])

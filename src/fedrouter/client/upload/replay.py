@@ -131,8 +131,7 @@ def _list_earlier_inputs(
     # A round's ID is at least the time at which it opened.
     end_ms = min(upload.end_ms, get_time_ms())
     times_ms = [*range(min(upload.receipt.round_id, end_ms), end_ms, AGE_STEP_MS), end_ms, None]
-    limits = {settings.get_min_time_ms(time_ms or get_time_ms()): time_ms for time_ms in reversed(times_ms)}
-    return [replace(inputs or PassInputs({}), start_ms=time_ms) for _, time_ms in sorted(limits.items())]
+    return [replace(inputs or PassInputs({}), start_ms=time_ms) for time_ms in times_ms]
 
 
 def _list_earlier_statuses(
