@@ -5,8 +5,10 @@ Usage: python -m tests.faults.firm.callers SETTINGS_FILE PROCESS_INDEX. It ends 
 
 import asyncio
 import itertools
+import json
 import math
 import operator
+import os
 import random
 import signal
 import sys
@@ -301,12 +303,17 @@ def _get_decision_fields(decision):
 
 async def main():
     settings, stop_event = msgspec.json.decode(Path(sys.argv[1]).read_bytes(), type=LoadSettings), asyncio.Event()
-    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stop_event.set)
+
+    def handle_signal(*_):
+        signal.signal(signal.SIGTERM, signal.SIG_IGN)  # The campaign repeats it.
+        stop_event.set()
+
+    signal.signal(signal.SIGTERM, handle_signal)
     # A new connection for each request, so that none fails on one that an earlier process of its node has left.
     connector, timeout = aiohttp.TCPConnector(limit=0, force_close=True), aiohttp.ClientTimeout(_TIMEOUT_SECONDS)
     headers = {"content-type": "application/json"}
     async with aiohttp.ClientSession(connector=connector, timeout=timeout, headers=headers) as http:
-        print("{}", flush=True)
+        print(json.dumps({"pid": os.getpid()}), flush=True)
         await Callers(settings, int(sys.argv[2]), http).run_sessions(stop_event)
 
 

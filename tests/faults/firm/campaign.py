@@ -8,6 +8,7 @@ import contextlib
 import itertools
 import json
 import os
+import signal
 import subprocess
 import sys
 import threading
@@ -56,7 +57,7 @@ from tests.support.cluster import wait_until
 from tests.support.gateway import format_toml
 
 # A fifth of the requests are probes that get a refusal, and faults cut others short.
-FULL_LOAD = {"requests_per_second": 420.0, "stream_seconds": 7.5, "workers": 4, "caller_processes": 3}
+FULL_LOAD = {"requests_per_second": 450.0, "stream_seconds": 7.5, "workers": 4, "caller_processes": 3}
 MIN_FULL_LOAD = {"provider_calls_per_second": 300, "mean_open_streams": 1500}
 # 40 days pass the turn of a month, and the retention of audit and usage records.
 _CLOCK_OFFSETS_SECONDS = [*(days * 86400 for days in (-40, 40, -2, 2)), -30, 30]
@@ -172,8 +173,10 @@ def run_workload(cluster, operations, proxies, budgets, arguments):
     injector.wait_until_recovered(list(proxies))
     schedule = arguments.only or [*itertools.islice(injector.generate_names(), arguments.faults), MONTH_TURN_FAULT]
     with contextlib.ExitStack() as stack:
-        for index in range(arguments.caller_processes):
-            stack.enter_context(run_process(sys.executable, "-m", "tests.faults.firm.callers", settings_path, index))
+        command = sys.executable, "-m", "tests.faults.firm.callers", settings_path
+        callers = [stack.enter_context(run_process(*command, index)) for index in range(arguments.caller_processes)]
+        for caller in callers[:-1]:  # All end their sessions together, while the last one is awaited.
+            stack.callback(os.kill, caller["pid"], signal.SIGTERM)
         # The longest sessions must have reached their steady state.
         warm_time = time.monotonic() + 6 * arguments.stream_seconds * arguments.full_load
         revocable_users = [key.user for key in settings.revocable_keys]

@@ -72,6 +72,8 @@ def check_conversations_and_tool_exchanges_keep_their_model(timeline):
             continue
         span = Event(start_time=previous.start_time, end_time=call.end_time)
         is_same_machine = call.node == previous.node and not overlaps(span, timeline.list_disk_losses(call.node))
+        if call.kind == "follow_up" and overlaps(span, timeline.month_steps):  # Its prompt cache has expired.
+            continue
         # The store has no hash of an erased matter's prompts.
         erasure = timeline.erasures.get(call.matter)
         if call.kind == "follow_up" and not is_same_machine and erasure and call.end_time > erasure.start_time:

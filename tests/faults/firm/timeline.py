@@ -50,6 +50,13 @@ class Timeline:
         self._faults, self._restarts = history.get_events(Fault), group_by(history.get_events(Restart), "node")
 
     @cached_property
+    def month_steps(self):
+        """When the nodes' clocks skipped the rest of a month."""
+        faults = [fault for fault in self._faults if fault.kind == "month_turn"]
+        pairs = zip(faults, self.month_turns, strict=False)
+        return [Event(start_time=fault.start_time, end_time=turn.end_time) for fault, turn in pairs]
+
+    @cached_property
     def billed_costs(self):
         """What the provider bills, by the scope of a budget."""
         return self.sum_billed_costs(self.gateway_calls)

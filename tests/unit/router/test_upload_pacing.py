@@ -45,3 +45,14 @@ def test_any_number_of_callers_gets_the_stores_rate(monkeypatch, caller_count):
             delay_seconds, row_count = min(pacer.reserve_rows(4096), pacing.MAX_DELAY_SECONDS), row_count + 4096
         heapq.heappush(send_times, now + delay_seconds)
     assert 100 <= row_count / pacer.rate < 104
+
+
+def test_backlog_lowers_the_rate_until_an_upload_is_short_again(monkeypatch):
+    monkeypatch.setattr(pacing, "time", SimpleNamespace(monotonic=lambda: 0.0))
+    pacer, final_rates = pacing.UploadPacer((rates := []).append), []
+    for chunk_count in 20, 100, 20:
+        for _ in range(chunk_count):
+            pacer.record_chunk("stream", 4096, -0.04)
+        pacer.finish_upload(True)
+        final_rates.append(rates[-1])
+    assert final_rates == pytest.approx([81_920, 81_920 / 16, 81_920], rel=0.01)

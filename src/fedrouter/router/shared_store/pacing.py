@@ -5,6 +5,8 @@ from collections.abc import Callable
 
 # The rest of the uploader's time is for single queries, and for a backlog.
 _BATCH_SHARE = 0.8
+# An upload starts each second, so without a backlog it takes less than this.
+_MAX_UPLOAD_SECONDS = 1.0
 _BURST_SECONDS, MAX_DELAY_SECONDS = 0.5, 2.0
 # The time of a smaller chunk is mostly that of its transaction.
 _MIN_CHUNK_ROW_COUNT = 1024
@@ -22,6 +24,7 @@ class UploadPacer:
         self._row_count, self._seconds, self._stream_count = float(_INITIAL_ROW_COUNT), _INITIAL_SECONDS, 1
         self._stream_ids: set[str] = set()  # Those with a large chunk in the current upload.
         self._may_join_chunks = False
+        self._upload_seconds = self._last_upload_seconds = 0.0  # Of the large chunks.
 
     def count_chunks(self, chunk_row_count: int) -> int:
         """Return the number of chunks for the next transaction. After a slow or failed one, it is 1."""
@@ -33,6 +36,7 @@ class UploadPacer:
             self._row_count = _DECAY * self._row_count + row_count
             self._seconds = _DECAY * self._seconds + time.monotonic() - start_time
             self._may_join_chunks = time.monotonic() - start_time < 4 * _TRANSACTION_SECONDS
+            self._upload_seconds += time.monotonic() - start_time
             self._stream_ids.add(stream_id)
             self._stream_count = max(self._stream_count, len(self._stream_ids))
             self._publish_rate(self._compute_rate())
@@ -40,12 +44,15 @@ class UploadPacer:
     def finish_upload(self, is_successful: bool) -> None:
         """A store that is down slows no batch."""
         self._stream_count, self._stream_ids = len(self._stream_ids) or self._stream_count, set()
+        self._upload_seconds, self._last_upload_seconds = 0.0, self._upload_seconds
         self._may_join_chunks &= is_successful
         self._publish_rate(self._compute_rate() if is_successful else 0)
 
     def _compute_rate(self) -> int:
-        """At the lowest rate, batches still fill chunks that measure it."""
-        return max(int(_BATCH_SHARE * self._row_count / self._seconds / self._stream_count), 2 * _MIN_CHUNK_ROW_COUNT)
+        """A long upload shows a backlog, which lowers the rate. At the lowest, batches still fill measured chunks."""
+        seconds = max(self._upload_seconds, self._last_upload_seconds, _MAX_UPLOAD_SECONDS)
+        share = _BATCH_SHARE * (_MAX_UPLOAD_SECONDS / seconds) ** 2
+        return max(int(share * self._row_count / self._seconds / self._stream_count), 2 * _MIN_CHUNK_ROW_COUNT)
 
 
 class BatchPacer:
