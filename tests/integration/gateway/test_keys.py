@@ -180,6 +180,12 @@ def test_placeholder_does_not_pass_for_a_required_client(services, upstream, tmp
     assert not upstream.requests and '"level":"error"' not in gateway.log_path.read_text()
 
 
+def test_matter_without_its_client_is_refused_if_any_client_has_restrictions(gateway, upstream):
+    for fields in ({"fedrouter": {"matter": "M-1"}}, {"headers": {"x-fedrouter-matter": "M-1"}}):
+        assert send_request(gateway, {"key": gateway.token}, **fields).json()["error"]["code"] == "client_required"
+    assert not upstream.requests
+
+
 def test_form_encoded_label_is_refused(gateway, upstream):
     response = send_request(gateway, {"key": gateway.token}, {"x-fedrouter-client": quote_plus("Acme Ltd")})
     assert response.status_code == 400 and "%20" in response.text and not upstream.requests
