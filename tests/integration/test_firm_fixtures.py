@@ -36,7 +36,7 @@ from tests.support.routing import list_readable_ids
 KEPT_COUNT = (len(CLIENTS) - 1) * REQUEST_COUNT
 
 
-@pytest.fixture(params=["firm-v1", "firm-v2-early", "firm-v2"])
+@pytest.fixture(params=["firm-v1", "firm-v2", "firm-v3"])
 def firm(store_url, tmp_path, request):
     directory = FIXTURE_DIRECTORY.with_name(request.param)
     facts = json.loads((directory / "facts.json").read_text())["shared" if store_url else "lone"]
@@ -104,6 +104,7 @@ def load_full_schema(store):
     return store.run(Topic("core", dependencies=topics).procedure("read", 60)(describe_schema))
 
 
+@pytest.mark.parametrize("firm", ["firm-v1", "firm-v2-early", "firm-v2", "firm-v3"], indirect=True)
 def test_upgraded_store_has_the_schema_of_a_new_one(firm, store_url, tmp_path_factory, request):
     new_url = store_url and request.getfixturevalue("postgres_server").create_database()
     with FirmStore(new_url, tmp_path_factory.mktemp("new")) as new_store:
