@@ -2,7 +2,9 @@
 
 from dataclasses import replace
 
+import numpy as np
 import pytest
+from scipy.special import expit
 
 from fedrouter.policy.builder import build_table_data
 from tests.support.cooperative import MODELS, PRICES, create_cooperative, invert_scores
@@ -26,3 +28,15 @@ def test_inverted_firm_is_flagged_although_it_has_the_most_samples(seed):
     summaries = list(map(cooperative.create_summary, range(3), [40, 100, 40]))
     summaries[1] = invert_scores(summaries[1])
     assert list(build_table_data(summaries, MODELS, None, version=1).flagged_firms) == ["firm-01"]
+
+
+def test_firms_with_other_subjects_in_the_same_regions_are_not_reversed():
+    """Each firm's queries in a region have their own difficulty, which all models share."""
+    reversal_count = 0
+    for seed in range(30):
+        cooperative, summaries = create_cooperative(topic_count=10, seed=seed), []
+        for index in range(3):
+            cooperative.quality[:] = expit(cooperative.rng.normal(0.5, 0.9, (10, 1)) + np.array([-0.1, 0, 0.1]))
+            summaries.append(cooperative.create_summary(index, 300))
+        reversal_count += len(build_table_data(summaries, MODELS, None, version=1).flagged_firms)
+    assert reversal_count <= 1
