@@ -1,6 +1,6 @@
 # Two open faults of the blend's sample
 
-Both were examined by reading, and no fix was built.
+Only a larger sample was tried. The other options were examined by reading.
 
 ## A large log's blend trails a regression on all of its rows
 
@@ -8,7 +8,7 @@ Both were examined by reading, and no fix was built.
 
 | Option | Why not |
 |---|---|
-| A larger default sample | Every node applies its blend to every table, in time that grows with the rows. `max_row_count` already allows it |
+| A larger default sample | Every node applies its blend to every table, in time that grows with the rows. `max_row_count` already allows it. With 131,072 rows, the test's loss of 0.0019 is gone, for three times the CPU time. A log of 520,000 rows then loses 0.0005, so the limit only moves |
 | Sums over all rows for the linear term | The sample embeds only the texts that it may keep, and a node erases a client by dropping rows. Sums would end both |
 
 **Test.** `test_large_log_on_an_uninformative_table_is_not_behind_its_own_regression`, expected to fail.

@@ -116,7 +116,7 @@ Cells hold regret and the count behind. The earlier rule's figures are from `fir
 **The targets are still missed,** and with 1% graded, more firms are behind than with release 0.3.4. The two losers with over 20,000 rows sent 17% and 43% of their queries to an untried model that was 1.1 and 1.4 logits worse than expected.
 The nine other families were also run only with the penalty on all risk: 1 of 540 behind, and 4 against the same grades.
 
-Fifteen own rows of a poor, cheap model that all beat the best model give it 22% of the traffic where firms are alike, and 76% where they differ, against 20% and 75% under the constraint. They are far beyond luck, and the blend believes them.
+Fifteen own rows of a poor, cheap model that all beat the best model give it 22% of the traffic where firms are alike, and 76% where they differ, against 20% and 75% under the constraint. That is [fixed since](bug-few-own-rows-win-traffic.md).
 
 ## Legal text has nothing left for a blend
 

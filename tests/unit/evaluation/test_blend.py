@@ -17,7 +17,8 @@ from fedrouter.formats.identifiers import hash_identifier
 from fedrouter.formats.migrations.table_views import convert_to_version_2
 from fedrouter.formats.signatures import compute_digest
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN, ModelChange
-from fedrouter.policy.table.blend import Blend, BlendHeader, load_blend
+from fedrouter.policy.table.blend import Blend, BlendHeader, apply_blend, load_blend
+from fedrouter.policy.table.blend.posterior import Grades, Prior, fit_posterior
 from fedrouter.policy.table.blend.predictions import predict_rows
 from fedrouter.policy.table.reference import compute_estimates
 from fedrouter.router.migration.blend_rules import apply_released_rules
@@ -88,6 +89,43 @@ def test_preference_far_above_those_of_other_firms_counts_in_part(blend_table, f
 )
 def test_grader_and_noise_cause_no_preference(blend_table, rows):
     assert_allclose(blend_table(rows).data.arrays.quality_scores, TABLE.arrays.quality_scores, atol=0.03)
+
+
+@pytest.mark.parametrize("slope", [0, 0.4, 0.7])
+@pytest.mark.parametrize("logits", [[1.6, 3.2], [0.5, 1.5, 2.2, 3]])
+def test_scores_that_vary_less_than_predicted_keep_each_models_mean(logits, slope):
+    for seed in range(5):
+        rng, models = np.random.default_rng(seed), np.arange(30_000) % len(logits)
+        means, deviations = np.take(logits, models), rng.normal(0, 0.6, len(models))
+        scores = 1.0 * (rng.random(len(models)) < expit(means + slope * deviations))
+        grades = Grades(models, expit(means + deviations), scores, np.zeros(len(models), bool))
+        assert np.ptp(fit_posterior(Prior(0.05**2 * np.eye(len(logits)), 0.3**2), grades).means) < 0.3
+
+
+@pytest.mark.parametrize("firm_deviation", [0.02, 0.6])
+@pytest.mark.parametrize(("row_count", "min_share", "max_share"), [(15, 0, 0.01), (60, 0.9, 1)])
+def test_few_outstanding_rows_win_a_poor_model_only_exploration(
+    blend_table, firm_deviation, row_count, min_share, max_share
+):
+    fields = {"quality_scores": [0.6, 0.5, 0.4, -0.2], "quality_slopes": 0, "quality_margins": 0}
+    data = change_table(TABLE, **fields, monitoring_bonuses=0, firm_covariance=firm_deviation**2 * np.eye(4))
+    rows = create_rows(row_count=3000 + row_count).assign(quality=np.resize([0.4, 0.84], 3000 + row_count))
+    rows.loc[3000:, ["model", "quality"]] = "untried", 1.0
+    table, embeddings = blend_table(rows, data), np.stack(rows.embedding)
+    assert min_share <= table.route_batch(embeddings, 0).models.count("untried") / len(rows) <= max_share
+    assert table.route_batch(embeddings, 0, explore=True).models.count("untried") > 0.9 * len(rows)
+
+
+def test_few_poor_rows_count_at_once(blend_table):
+    rows = create_rows(row_count=3015)
+    rows.loc[3000:, ["model", "quality"]] = "untried", 0.0
+    assert get_shifts(blend_table(rows, change_table(TABLE, firm_covariance=0.36 * np.eye(4))))[3] < -0.5
+
+
+def test_log_of_only_a_few_good_rows_changes_no_estimate(blend_table):
+    data = change_table(TABLE, quality_scores=-3, quality_slopes=0, firm_covariance=np.eye(4) - 0.25)
+    rows = create_rows(row_count=12).assign(model="a", quality=np.resize([1, 0.7], 12))
+    assert (blend_table(rows, data).data.arrays.quality_scores == -3).all()
 
 
 def test_untried_model_follows_the_model_that_similar_firms_rate_alike(blend_table):
@@ -440,23 +478,34 @@ def test_predictions_of_a_large_blend_equal_the_reference():
     assert np.array_equal(predictions.predicted_costs, expected.cost[np.arange(4000), models])
 
 
-def test_current_rules_give_the_recorded_table():
-    """Audit replay depends on these exact bits. The blend has routed rows, and a preference that is linear."""
+@pytest.mark.parametrize(
+    ("has_audit_6_rules", "has_few_rows", "digest"),
+    [(False, False, "bcca74bf02f23d6c"), (True, True, "87b0201446f978df"), (False, True, "a0d6bbf51cec7287")],
+)
+def test_current_rules_give_the_recorded_table(has_audit_6_rules, has_few_rows, digest):
+    """Audit replay depends on these exact bits. The blend has routed rows, and a preference that is linear.
+
+    With `has_few_rows`, it also has few good rows of one model.
+    """
     rng, blend = np.random.default_rng(0), load_blend(FIXTURE_DIRECTORY / "blend-v3.blend")
     blend = blend.select_rows(np.arange(1500) % len(blend.quality))
     queries = rng.integers(-127, 128, blend.queries.shape, np.int8)
     quality = (rng.integers(-200, 200, 1500) < queries[:, 0] * (blend.model_indices == 0)).astype(np.float32)
     details = blend.details._replace(table_versions=rng.integers(0, 3, 1500, np.uint64) * (np.arange(1500) < 9))
     blend = dataclasses.replace(blend, queries=queries, quality=quality, details=details)
+    if has_few_rows:
+        blend = blend.select_rows((blend.model_indices != 0) | (np.cumsum(blend.model_indices == 0) <= 20))
+        blend = dataclasses.replace(blend, quality=np.float32(blend.model_indices == 0))
     scores = TABLE.arrays.quality_scores - np.float32([3, 3, 3, 2])
     data = change_table(
         TABLE, quality_scores=scores, quality_deviations=0.05, quality_margins=0, firm_covariance=np.eye(4)
     )
-    arrays = RoutingTable(data).apply_blend(blend).data.arrays
-    assert arrays.quality_margins.any()
-    assert len(arrays.feature_vectors) > len(TABLE.arrays.feature_vectors)
+    arrays = apply_blend(data, blend, has_audit_6_rules).arrays
+    if not has_few_rows:
+        assert arrays.quality_margins.any()
+        assert len(arrays.feature_vectors) > len(TABLE.arrays.feature_vectors)
     values = arrays.quality_scores, arrays.quality_margins, arrays.monitoring_bonuses, arrays.quality_slopes
-    assert compute_digest(b"".join(map(np.ndarray.tobytes, values)))[:16] == "bcca74bf02f23d6c"
+    assert compute_digest(b"".join(map(np.ndarray.tobytes, values)))[:16] == digest
 
 
 @pytest.mark.parametrize("has_input_tokens", [False, True])

@@ -21,7 +21,7 @@ from fedrouter.formats.signatures import compute_digest
 from fedrouter.formats.table import TableData, decode_table
 from fedrouter.http.transport import CoordinatorConnection
 from fedrouter.numerics.compilation import allocate_arrays
-from fedrouter.policy.table.blend import Blend, load_blend
+from fedrouter.policy.table.blend import Blend, apply_blend, load_blend
 from fedrouter.policy.table.blend.rows import create_empty_blend
 from fedrouter.policy.table.routing_table import RoutingTable, load_table
 from fedrouter.router.audit.segments import AUDIT_FORMAT_VERSION, TableKey, list_segments, read_table_key
@@ -334,7 +334,7 @@ def _restore_table(data_directory: Path, data: TableData, blend_digest: str, aud
         return RoutingTable(apply_released_rules(data, blend))
     if audit_format_version == 5:
         return RoutingTable(audit_5_blend_rules.apply_blend(data, blend))
-    return RoutingTable(data).apply_blend(blend)
+    return RoutingTable(apply_blend(data, blend, has_audit_6_rules=audit_format_version == 6))
 
 
 def _get_blend_path(data_directory: Path, digest: str) -> Path:

@@ -21,20 +21,25 @@ from fedrouter.policy.table.blend.predictions import Predictions, predict_rows
 from fedrouter.policy.table.blend.rows import Blend, BlendHeader, RowDetails, load_blend
 from fedrouter.policy.table.blend.stated_prices import apply_prices, price_unlisted_models
 from fedrouter.policy.table.blend.topics import add_preferences
-from fedrouter.policy.table.blend.uncertainty import add_uncertainty
+from fedrouter.policy.table.blend.uncertainty import add_uncertainty, find_deferred_rows
 from fedrouter.policy.table.exploration import select_firm_bonuses
 
 __all__ = ["Blend", "BlendHeader", "RowDetails", "apply_blend", "load_blend"]
 
 
-def apply_blend(table: TableData, blend: Blend) -> TableData:
-    """Return `table` with the firm's preferences, margins, costs and own prices. The version stays the same."""
+def apply_blend(table: TableData, blend: Blend, has_audit_6_rules: bool = False) -> TableData:
+    """Return `table` with the firm's preferences, margins, costs and own prices. The version stays the same.
+
+    `has_audit_6_rules` replays audit logs of format version 6, whose blends had no slope and deferred no rows.
+    """
     with threadpool_limits(1):
         table, rows, grades = apply_costs(table, blend)
-        return _apply_grades(blend, table, rows, grades) if len(blend.quality) else table
+        return _apply_grades(blend, table, rows, grades, has_audit_6_rules) if len(blend.quality) else table
 
 
-def _apply_grades(blend: Blend, table: TableData, rows: Predictions, grades: Grades) -> TableData:
+def _apply_grades(
+    blend: Blend, table: TableData, rows: Predictions, grades: Grades, has_audit_6_rules: bool
+) -> TableData:
     versions = blend.get_details().table_versions
     period_row_count = int(np.unique(versions[versions > 0], return_counts=True)[1].max(initial=0))
     # A minimum over the rows seldom changes, so the firm monitors the same models for several rounds.
@@ -42,7 +47,14 @@ def _apply_grades(blend: Blend, table: TableData, rows: Predictions, grades: Gra
     arrays = replace(
         table.arrays, monitoring_bonuses=select_firm_bonuses(table.arrays.monitoring_bonuses, period_row_count, seed)
     )
-    posterior = fit_posterior(compute_prior(table), grades)
+    prior, routed_count = compute_prior(table), int(grades.is_routed.sum())
+    posterior = fit_posterior(prior, grades, may_have_slope=not has_audit_6_rules)
+    if not has_audit_6_rules and (is_deferred := find_deferred_rows(prior, posterior)).any():
+        full_means, rows, grades = posterior.means, rows.select_rows(~is_deferred), grades.select_rows(~is_deferred)
+        posterior = fit_posterior(prior, grades)
+        # The deferred rows attract only exploration, which confirms or refutes them.
+        gains = np.maximum(full_means - posterior.means, 0).astype(np.float32)
+        arrays = replace(arrays, monitoring_bonuses=arrays.monitoring_bonuses + gains)
     if not posterior.row_counts.any():
         return TableData(table.header, arrays)
     is_current = find_current_grades(table, rows, blend.get_details().select_rows(rows.blend_rows))
@@ -52,7 +64,7 @@ def _apply_grades(blend: Blend, table: TableData, rows: Predictions, grades: Gra
     arrays = add_preferences(arrays, current, blend.queries[rows.blend_rows], rows.table_rows)
     region_counts = np.zeros(arrays.quality_margins.shape, np.intp)
     np.add.at(region_counts, (rows.table_rows, rows.models), current.precisions > 0)
-    table, routed_count = TableData(table.header, arrays), int(grades.is_routed.sum())
+    table = TableData(table.header, arrays)
     return add_uncertainty(table, blend, posterior, region_counts, routed_count, period_row_count)
 
 

@@ -13,11 +13,15 @@ from numpy.typing import NDArray
 
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableData
 from fedrouter.numerics.arrays import Floats
+from fedrouter.numerics.elementary import compute_log
 from fedrouter.numerics.linear_systems import center_covariance, invert_blockwise, multiply_matrices, sum_pairwise
 from fedrouter.policy.table.reference import apply_cost_link
 
-# Prior variances of a further offset of routed rows in log-odds, and of an offset and a factor on the scale of quality.
-_GRADER_VARIANCES = np.array([0.2, 0.03, 0.1]) ** 2
+# Prior variances of a further offset of routed rows in log-odds, of an offset and a factor on the scale of quality, and
+# of a slope on the table's log-odds within each model.
+_GRADER_VARIANCES = np.array([0.2, 0.03, 0.1, 0.3]) ** 2
+# The fit with that slope counts if it divides the squared norm of the preferences by more than this.
+_MIN_NORM_RATIO = 2.0
 # Of a preference and of leniency: for a table that does not state how firms differ, and the least for one that does.
 _DEFAULT_VARIANCES, _MIN_VARIANCES = (0.1**2, 0.5**2), (0.02**2, 0.15**2)
 # Of the level of a model on which the table has no evidence.
@@ -54,6 +58,9 @@ class Grades(NamedTuple):
     predicted_quality: Floats
     scores: Floats
     is_routed: NDArray[np.bool_]
+
+    def select_rows(self, selection: NDArray[np.bool_]) -> "Grades":
+        return Grades._make(np.asarray(column)[selection] for column in self)
 
 
 class Posterior(NamedTuple):
@@ -106,12 +113,17 @@ def compute_prior(table: TableData) -> Prior:
     )
 
 
-def fit_posterior(prior: Prior, grades: Grades) -> Posterior:
+def fit_posterior(prior: Prior, grades: Grades, may_have_slope: bool = True) -> Posterior:
     """Only tried models enter the matrix inversions."""
     tried, columns = np.unique(grades.models, return_inverse=True)
     tried_covariance, grades = prior.covariance[np.ix_(tried, tried)], grades._replace(models=columns)
     precision = invert_blockwise(tried_covariance)
-    fit, scale, *_ = _fit_grades(precision, prior.leniency_variance, grades)
+    fit, scale, _, (norm, _) = _fit_grades(precision, prior.leniency_variance, grades)
+    if may_have_slope and scale > 1:
+        # Scores that vary less than predicted also fit a leniency that saturates the link, with opposite preferences.
+        sloped = _fit_grades(precision, prior.leniency_variance, grades, has_slope=True)
+        if _MIN_NORM_RATIO * sloped.norms[0] < norm:
+            fit, scale = sloped[:2]
     gains = multiply_matrices(prior.covariance[:, tried], precision)
     gains[tried] = np.eye(len(tried))
     loadings = np.column_stack([gains, np.ones(len(gains))])
@@ -176,31 +188,33 @@ def _has_placeholders(source: Grades) -> bool:
     return _compute_covariance(scores, scores) < _MIN_VARIANCE_RATIO * _compute_covariance(predictions, predictions)
 
 
-def _fit_grades(precision: Floats, leniency_variance: float, grades: Grades) -> _Fit:
+def _fit_grades(precision: Floats, leniency_variance: float, grades: Grades, has_slope: bool = False) -> _Fit:
     """Maximize the posterior by Fisher scoring. `precision` is the prior's, for the tried models."""
-    count, selections = len(precision), _list_sources(grades)
-    sources = [Grades._make(np.asarray(column)[rows] for column in grades) for rows in selections]
+    count, selections, grader_variances = len(precision), _list_sources(grades), _GRADER_VARIANCES[: 3 + has_slope]
+    sources = list(map(grades.select_rows, selections))
     has_placeholders, (gradients, precisions) = list(map(_has_placeholders, sources)), np.zeros((2, len(grades.scores)))
     if all(has_placeholders):
         covariance = np.pad(invert_blockwise(precision), (0, 1))
         covariance[count, count] = leniency_variance
-        prior = Posterior(np.zeros(count), covariance, 0.5, grades.models, gradients, precisions)
-        return _Fit(prior, 1, 0, (0, 0))
+        return _Fit(Posterior(np.zeros(count), covariance, 0.5, grades.models, gradients, precisions), 1, 0, (0, 0))
     if any(has_placeholders):
         # One score throughout may say how well some models do together, unless real scores of a model contradict it.
         index = has_placeholders.index(True)
         source, other = sources[index], sources[1 - index]
         distances = np.square(other.scores - np.median(source.scores)) - _MAX_CONFIRMING_DISTANCE**2
         is_kept = np.bincount(other.models, distances, count)[source.models] <= 0
-        sources[index] = Grades._make(np.asarray(column)[is_kept] for column in source)
+        sources[index] = source.select_rows(is_kept)
     # Both priors start wider than is plausible, because a narrow one can be a local optimum.
-    values, scale, variance = np.zeros(count + 1 + len(_GRADER_VARIANCES)), max(precision.diagonal().min(), 1), 1.0
+    values, scale, variance = np.zeros(count + 1 + len(grader_variances)), max(precision.diagonal().min(), 1), 1.0
     all_bins, weights = list(map(_bin_grades, sources)), [0.0] * len(sources)
+    all_deviations = [_center_log_odds(bins) for bins in all_bins]
     for _ in range(_MAX_STEP_COUNT):
-        gram, moments = np.diag(np.r_[np.zeros(count), 1 / variance, 1 / _GRADER_VARIANCES]), np.zeros(len(values))
+        gram, moments = np.diag(np.r_[np.zeros(count), 1 / variance, 1 / grader_variances]), np.zeros(len(values))
         gram[:count, :count], log_density, fitted_scale = precision / scale, 0.0, scale
         for index, (source, row_counts, scatter) in enumerate(all_bins):
-            covariates, targets, slopes, residuals, gain = _linearize_grades(source, values)
+            covariates, targets, slopes, residuals, gain = _linearize_grades(
+                source, values, count, all_deviations[index]
+            )
             squared_error = sum_pairwise(row_counts * residuals * residuals) + scatter + 1
             weight = float((sum_pairwise(row_counts * slopes) + 1) / squared_error)
             products = _sum_products(
@@ -223,10 +237,11 @@ def _fit_grades(precision: Floats, leniency_variance: float, grades: Grades) -> 
         variance = (_DEGREES_OF_FREEDOM * leniency_variance + squared_leniency) / (_DEGREES_OF_FREEDOM + 1)
         if max(np.abs(step).max(), abs(scale / fitted_scale - 1) / 10) < _TOLERANCE:
             break
-    log_density -= math.fsum(np.square(values[count + 1 :]) / _GRADER_VARIANCES) / 2
+    log_density -= math.fsum(np.square(values[count + 1 :]) / grader_variances) / 2
     for rows, source, weight in zip(selections, sources, weights, strict=True):
         if weight:
-            *_, slopes, residuals, gain = _linearize_grades(source, values)
+            # The gradients keep what the slope explains, for the terms that vary with the query.
+            *_, slopes, residuals, gain = _linearize_grades(source, values, count, np.zeros(len(source.scores)))
             gradients[rows], precisions[rows] = gain * weight * residuals, gain * gain * weight * slopes
     covariance = covariance[: count + 1, : count + 1]
     posterior = Posterior(values[:count], covariance, dispersion, grades.models, gradients, precisions)
@@ -242,15 +257,29 @@ def _bin_grades(source: Grades) -> _Bins:
     return _Bins(means, row_counts[bins], float(sum_pairwise(np.square(source.scores - scores[keys]))))
 
 
-def _linearize_grades(grades: Grades, values: Floats) -> tuple[Floats, Floats, Floats, Floats, float]:
-    """Return the grader's covariates [4, n], the targets, slopes and residuals [n], and the gain of the grader."""
-    leniency, routed_offset, offset, factor = values[-4:]
-    shifts = (values[grades.models] + leniency + routed_offset * grades.is_routed).clip(-_MAX_SHIFT, _MAX_SHIFT)
+def _center_log_odds(bins: _Bins) -> Floats:
+    """Return each bin's predicted log-odds less its model's mean, in which a bin counts by its information."""
+    quality, models = bins.means.predicted_quality.clip(1 / _BIN_COUNT, 1 - 1 / _BIN_COUNT), bins.means.models
+    log_odds, weights = compute_log(quality / (1 - quality)), bins.row_counts * quality * (1 - quality)
+    return np.asarray(log_odds - np.bincount(models, weights * log_odds)[models] / np.bincount(models, weights)[models])
+
+
+def _linearize_grades(
+    grades: Grades, values: Floats, count: int, deviations: Floats
+) -> tuple[Floats, Floats, Floats, Floats, float]:
+    """Return the grader's covariates [C, n], the targets, slopes and residuals [n], and the gain of the grader.
+
+    `values` has `count` preferences, and then the C coefficients. The last, if C is 5, is the slope on `deviations`.
+    """
+    leniency, routed_offset, offset, factor, *slope = values[count:]
+    shifts = values[grades.models] + leniency + routed_offset * grades.is_routed + sum(slope) * deviations
+    shifts = shifts.clip(-_MAX_SHIFT, _MAX_SHIFT)
     quality, gain = shift_quality(grades.predicted_quality, shifts), max(1 + factor, 1)
     slopes, errors = np.maximum(quality * (1 - quality), MIN_SLOPE), grades.scores - quality
     units = 1 / (gain * slopes)
-    covariates = np.array([np.ones_like(slopes), grades.is_routed, units, (quality - 0.5) * units])
-    return covariates, shifts + errors * units, slopes, errors - offset - factor * (quality - 0.5), gain
+    covariates = np.array([np.ones_like(slopes), grades.is_routed, units, (quality - 0.5) * units, deviations])
+    residuals = errors - offset - factor * (quality - 0.5)
+    return covariates[: len(values) - count], shifts + errors * units, slopes, residuals, gain
 
 
 def _sum_products(models: NDArray[np.intp], count: int, covariates: Floats, targets: Floats, weights: Floats) -> Floats:

@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 from fedrouter.formats.table import MEAN_ERROR_FORMAT_VERSION, NO_EVIDENCE_MARGIN, TableArrays, TableData
 from fedrouter.numerics.arrays import Floats
 from fedrouter.numerics.linear_systems import center_covariance
-from fedrouter.policy.table.blend.posterior import Posterior
+from fedrouter.policy.table.blend.posterior import Posterior, Prior
 from fedrouter.policy.table.blend.risk import compute_risk_margins
 from fedrouter.policy.table.blend.rows import Blend
 from fedrouter.policy.table.blend.traffic import Traffic, compute_grade_values, estimate_sample
@@ -19,11 +19,27 @@ _MAX_DEVIATIONS = 2.0
 # The table's margin beyond this many standard deviations guards against the errors of other firms. A firm trusts its
 # own rows, and this many of them halve that part.
 _TRUSTED_MARGIN_DEVIATIONS, TRUSTED_ROW_COUNT = 0.3, 30
+# Fewer rows may show a preference of up to this many prior deviations. See journal/bug-few-own-rows-win-traffic.md.
+_MAX_THIN_DEVIATIONS = 1.0
 # Replaces NO_EVIDENCE_MARGIN from TRUSTED_ROW_COUNT rows on.
 _UNKNOWN_MODEL_MARGIN = 0.5
 # The value of a grade is multiplied by this many times the routed rows so far. It stands for the grades still to come,
 # and for the value of their series, which the knowledge gradient of one understates.
 _HORIZON = 150.0
+
+
+def find_deferred_rows(prior: Prior, posterior: Posterior) -> NDArray[np.bool_]:
+    """Return the rows that must not yet win traffic for a model whose few rows are far better than the table expects.
+
+    Up to half of TRUSTED_ROW_COUNT, those are all of its rows. Each further one then counts with an earlier one.
+    """
+    is_deferred, counts = np.zeros(len(posterior.models), np.bool_), posterior.row_counts
+    is_better = posterior.sum_by_model(posterior.gradients) > 0
+    is_better &= posterior.means > _MAX_THIN_DEVIATIONS * np.sqrt(prior.covariance.diagonal())
+    for model in np.flatnonzero(is_better & (counts < TRUSTED_ROW_COUNT)):
+        rows = np.flatnonzero((posterior.models == model) & (posterior.precisions > 0))
+        is_deferred[rows[: TRUSTED_ROW_COUNT - len(rows)]] = True
+    return is_deferred
 
 
 def add_uncertainty(
