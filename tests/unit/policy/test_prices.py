@@ -33,14 +33,17 @@ def test_cost_follows_the_length_although_most_firms_do_not_show_it(change_rows)
         assert costs == pytest.approx([expected_cost] * 3, rel=0.08)
 
 
-_FEW_SOURCES_MARK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a fitted input price needs 3 sources")
+_FEW_SOURCES_MARK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a fitted input price needs 5 sources")
 
 
 @pytest.mark.parametrize(
-    ("output_tokens", "firm_count"),
-    [(0, 12), (200, 12), (2000, 12), (0, 4), (200, 4), pytest.param(0, 2, marks=_FEW_SOURCES_MARK)],
-)
-def test_cost_follows_the_length_without_list_prices(output_tokens, firm_count):
+    ("output_tokens", "firm_count", "token_firm_count"),
+    [
+        (0, 12, 12), (200, 12, 12), (2000, 12, 12), (0, 4, 4), (200, 4, 4), (0, 2, 2), (200, 2, 2),
+        pytest.param(0, 12, 2, marks=_FEW_SOURCES_MARK),
+    ],
+)  # fmt: skip
+def test_cost_follows_the_length_without_list_prices(output_tokens, firm_count, token_firm_count):
     class UnlistedLoop(ClosedLoop):
         def publish_table(self):
             self.pool, rng = [ModelSpec(model.name) for model in self.pool], np.random.default_rng(0)
@@ -49,6 +52,9 @@ def test_cost_follows_the_length_without_list_prices(output_tokens, firm_count):
                 log.replace_columns(cost=(log.input_tokens + tokens) / 1e6, output_tokens=tokens)
                 for log, tokens in zip(self.logs, answers, strict=True)
             ][:firm_count]
+            self.logs[token_firm_count:] = [
+                log.replace_columns(input_tokens=-1, output_tokens=-1) for log in self.logs[token_firm_count:]
+            ]
             return super().publish_table()
 
     table = UnlistedLoop().table

@@ -282,6 +282,41 @@ def test_dollar_sums_price_the_topics_that_no_token_sum_has():
         assert np.mean(costs, axis=0) == pytest.approx(factor * LIST_COSTS, rel=TOLERANCE)
 
 
+@pytest.mark.parametrize("price_factor", [3, 0.3])
+def test_unentered_price_of_most_rows_of_dollar_logs_moves_no_other_cost(price_factor):
+    factors, ledgers, table = np.array([1, 1, 1, price_factor]), [Ledger() for _ in range(12)], None
+    logs = [create_log(firm, row_count=600) for firm in range(12)]
+    for version in (1, 2):
+        summaries = [
+            replace(summarize_rows(remove_tokens(log, firm >= 5), ledgers[firm], POOL, table), firm_id=f"firm-{firm}")
+            for firm, log in enumerate(logs)
+        ]
+        result = build_table_data(summaries, POOL, table and table.data, version=version)
+        table = RoutingTable(result.data)
+        for firm in range(12):
+            logs[firm] += create_log(20 + firm, factors, models=NAMES[3:]).replace_columns(table_version=version)
+    assert get_costs(table) == pytest.approx(factors * LIST_COSTS, rel=0.1) and not result.flagged_firms
+    assert get_costs(table, None) == pytest.approx(factors * LIST_COSTS, rel=0.1)
+
+
+@pytest.mark.parametrize(("cost_factor", "flagged_firms"), [(30, []), (100, ["firm-0"])])
+def test_firm_that_logs_cents_beside_token_logs_is_flagged(cost_factor, flagged_firms):
+    logs = [remove_tokens(create_log(0, cost_factor)), *map(create_log, range(1, 7))]
+    summaries = [replace(summarize_rows(log, models=POOL), firm_id=f"firm-{index}") for index, log in enumerate(logs)]
+    result = build_table_data(summaries, POOL, None, version=1)
+    assert list(result.flagged_firms) == flagged_firms
+    assert get_costs(RoutingTable(result.data)) == pytest.approx(LIST_COSTS, rel=0.05)
+
+
+@pytest.mark.parametrize(
+    "firm_count",
+    [6, pytest.param(30, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="one firm may be false"))],
+)
+def test_one_usual_token_log_shows_the_prompts_share_of_the_dollar_logs(firm_count):
+    logs = [remove_tokens(create_log(seed, length_factors=10, row_count=400), seed > 0) for seed in range(firm_count)]
+    assert get_costs(build_from_logs(logs)) == pytest.approx(LIST_PRICES @ [3e-3, 0, 5e-3], rel=0.1)
+
+
 def test_one_firm_with_tokens_and_long_prompts_changes_no_shared_cost():
     logs, log = [remove_tokens(create_log(seed)) for seed in range(8)], create_log(8)
     extra_costs = 11 * log.input_tokens * LIST_PRICES[np.searchsorted(NAMES, log.model), 0] / 1e6

@@ -43,7 +43,7 @@ from fedrouter.policy.builder.private_directions import remove_private_direction
 from fedrouter.policy.builder.regions import Regions, coarsen_evidence, fit_regions
 from fedrouter.policy.builder.rounding import round_table
 from fedrouter.policy.builder.screening import Fault, Screening
-from fedrouter.policy.builder.screening.flags import INVERSION, describe_faults, list_source_faults
+from fedrouter.policy.builder.screening.flags import INVERSION, describe_faults, list_source_faults, list_unit_faults
 from fedrouter.policy.builder.screening.inversion import find_inverted_firms
 from fedrouter.policy.builder.screening.lengths import estimate_firm_lengths
 from fedrouter.policy.builder.screening.prices import InputCosts, separate_input_costs
@@ -205,12 +205,13 @@ def _fit_scores(
     is_inverted = find_inverted_firms(design)
     qualities = np.where(is_inverted[design.firms], 1 - design.quality, design.quality)
     quality = QualityRegression(replace(design, quality=qualities), settings, executor)
-    input_costs, cost = future_costs.result()
+    input_costs, lengths, cost = future_costs.result()
     screening = fit_regressions(quality, cost, input_costs.list_prices.values, executor)
     # The round that detects a price cut applies only a part of it to the prompts.
     may_be_free = update.has_new_change | evidence.has_token_costs
     faults = [Fault(firm, 0, INVERSION) for firm in np.flatnonzero(is_inverted)]
     faults += list_source_faults(screening, quality, cost, input_costs.token_costs, may_be_free)
+    faults += list_unit_faults(design, lengths)
     flagged_firms = describe_faults(faults + update.list_faults(), evidence.firm_ids, pool)
     return _Fit(update, evidence.centroids, regions, input_costs, quality, cost, screening, flagged_firms)
 
@@ -218,11 +219,11 @@ def _fit_scores(
 def _prepare_costs(
     design: Design, pool: Sequence[ModelSpec], changes: Sequence[ModelChange], evidence: Evidence,
     settings: PolicySettings, executor: Executor,
-) -> tuple[InputCosts, CostRegression]:  # fmt: skip
+) -> tuple[InputCosts, Array, CostRegression]:  # fmt: skip
     input_costs = separate_input_costs(design, pool, changes, evidence)
     lengths = estimate_firm_lengths(design, input_costs.net_costs, evidence.has_token_costs).astype(np.float32)
     design = replace(design, costs=input_costs.net_costs, cost_offsets=design.cost_offsets + lengths[design.firms])
-    return input_costs, CostRegression(design, settings, executor)
+    return input_costs, lengths, CostRegression(design, settings, executor)
 
 
 def _assemble_table(fit: _Fit, header: TableHeader, executor: Executor) -> TableData:

@@ -10,7 +10,7 @@ import numpy as np
 
 from fedrouter.numerics.arrays import Array, Floats
 from fedrouter.numerics.grouping import combine_keys, compute_group_means, compute_group_medians
-from fedrouter.policy.builder.bills import Bills
+from fedrouter.policy.builder.bills import FULL_PAYER_COUNT, Bills
 
 _ITERATION_COUNT = 5
 # Dollars show another price if their logarithm is off by this, plus the second number over the root of their count.
@@ -42,24 +42,41 @@ def remove_paid_factors(cells: CostCells, bills: Bills) -> Floats:
     firms, models, is_reference = cells.firms[first_cells], cells.models[first_cells], has_tokens[first_cells]
     counts, means = np.bincount(groups, cells.counts), compute_group_means(values, groups, cells.counts)
     levels, factors = compute_group_medians(means, models, is_reference)[models], np.zeros(len(counts))
+    billed_levels = _compute_billed_levels(bills, models, cells.periods[first_cells]) * ~is_reference
     for _ in range(_ITERATION_COUNT):
         residuals = values - levels[groups]
         sizes = compute_group_means(residuals - factors[groups], cells.centroids, cells.counts)
         errors = compute_group_means(residuals - sizes[cells.centroids], groups, cells.counts)
-        # A firm's tokens show its lengths. Without any, most of its rows are taken to be at the list prices.
+        # A firm's tokens show its lengths. Without any, most of its rows are taken to be at the billed prices.
         has_reference = np.bincount(firms, is_reference)[firms] > 0
-        errors -= compute_group_medians(errors, firms, counts * (is_reference | ~has_reference))[firms]
+        errors -= compute_group_medians(errors - billed_levels, firms, counts * (is_reference | ~has_reference))[firms]
         steps = compute_group_medians(errors, models, is_reference)[models]
         levels, factors = levels + steps, errors - steps
     # What a source always pays beyond the price that bills show is the length of its topics' answers.
     sources = np.unique(combine_keys((firms, models)), return_inverse=True)[1]
-    lowest, billed_levels = np.full(sources.max() + 1, np.inf), np.zeros(models.max() + 1)
-    np.minimum.at(lowest, sources, factors + _ROW_DEVIATION / np.sqrt(counts))
-    if len(bills.ratios):
-        medians = compute_group_medians(np.log(bills.ratios), bills.models, np.ones(len(bills.ratios)))
-        billed_levels[: len(medians)] = np.maximum(medians, 0)
-    factors -= np.clip(lowest[sources] - billed_levels[models], 0, np.maximum(factors, 0))
+    lowest = np.full(sources.max() + 1, np.inf)
+    np.minimum.at(lowest, sources, factors + _ROW_DEVIATION / np.sqrt(counts) - np.maximum(billed_levels, 0))
+    factors -= np.clip(lowest[sources], 0, np.maximum(factors, 0))
     return np.asarray(cells.costs * np.exp(-factors * (_is_significant(factors, counts) & ~is_reference))[groups])
+
+
+def _compute_billed_levels(bills: Bills, models: Array, periods: Array) -> Floats:
+    """Return the median firm's log ratio of bill to list price, for each pair of `models` and `periods`.
+
+    It is that of the latest period so far in which FULL_PAYER_COUNT firms have bills of the model, or else 0.
+    """
+    if not len(bills.ratios):
+        return np.zeros(len(models))
+    all_periods = np.union1d(bills.periods, periods)
+    keys, labels, firm_counts = np.unique(
+        bills.models * len(all_periods) + all_periods.searchsorted(bills.periods),
+        return_inverse=True, return_counts=True,
+    )  # fmt: skip
+    medians = compute_group_medians(np.log(bills.ratios), labels, np.ones(len(labels)))
+    is_known = firm_counts >= FULL_PAYER_COUNT
+    keys, medians = np.append(-1, keys[is_known]), np.append(0, medians[is_known])
+    indices = keys.searchsorted(models * len(all_periods) + all_periods.searchsorted(periods), "right") - 1
+    return np.asarray(medians[indices] * (keys[indices] // len(all_periods) == models))
 
 
 def add_dollar_bills(bills: Bills, cells: CostCells) -> Bills:

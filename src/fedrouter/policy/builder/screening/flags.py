@@ -8,6 +8,7 @@ import numpy as np
 from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.table import ModelChange
 from fedrouter.policy.builder.bills import Bills
+from fedrouter.policy.builder.model.design import Design
 from fedrouter.policy.builder.model.regression import CostRegression, QualityRegression, Regression
 from fedrouter.policy.builder.model.shrinkage import Floats
 from fedrouter.policy.builder.screening import (
@@ -23,6 +24,8 @@ from fedrouter.policy.builder.settings import compute_critical_score
 MIN_FLAGGED_COST_RATIO, _MIN_QUALITY_ERROR = 5.0, 0.75
 # Below the factor of 10 of a misplaced decimal point, and above that of a discount with a prompt cache.
 _MAX_BILL_RATIO = 8.0
+# Firms' requests differ in length by up to 30 times, and cents are 100 times the dollars.
+_MAX_LENGTH_RATIO = 40.0
 INVERSION = "quality scores fall where the other firms' rise (inverted scale?); reversed"
 
 
@@ -66,6 +69,14 @@ def list_source_faults(
         ),
     }.items():
         yield from (Fault(firm, model, reason, cost_ratios[firm, model]) for firm, model in np.argwhere(is_flagged))
+
+
+def list_unit_faults(design: Design, log_lengths: Floats) -> Iterator[Fault]:
+    """Yield the firms without any token count whose dollars imply `log_lengths` [firm_count] beyond belief."""
+    has_tokens = np.bincount(design.firms, design.input_tokens > 0, design.firm_count) > 0
+    reason = "costs are about {size:.3g} times the other firms' (wrong unit?); taken for longer requests"
+    for firm in np.flatnonzero(~has_tokens & (log_lengths > np.log(_MAX_LENGTH_RATIO))):
+        yield Fault(firm, 0, reason, np.exp(log_lengths[firm]))
 
 
 def list_billing_faults(bills: Bills, pool: Sequence[ModelSpec], changes: Sequence[ModelChange]) -> Iterator[Fault]:

@@ -24,7 +24,7 @@ _MAX_LENGTH_RATIO, _LENGTH_ITERATION_COUNT = 20.0, 4
 _MAX_SOURCE_LENGTH_RATIO = 1.3
 _FIRMS_PER_SUSPECT = 30
 # The assumed share of the prompt weighs as much as this many firms with token counts.
-_ASSUMED_FIRM_COUNT = 2
+_ASSUMED_FIRM_COUNT, _MAX_USUAL_COST_RATIO = 2, 2.0
 _MAX_UNDERPAID_SHARE = 0.2
 # The standard error of a median, in median deviations over the root of the count.
 _MEDIAN_ERROR_FACTOR = 1.86
@@ -144,6 +144,11 @@ def _estimate_prompt_shares(
         np.bincount(design.firms, counts * values) for values in (tokens, whole_costs / model_costs[design.models])
     )
     length = np.median([*(lengths[sizes > 0] / sizes[sizes > 0]), *[assumed_length] * _ASSUMED_FIRM_COUNT])
+    # A federation without suspects believes the firms whose requests cost about as much as the others'.
+    row_counts = np.bincount(design.firms, counts)
+    is_usual = (sizes * _MAX_USUAL_COST_RATIO > row_counts) & (sizes < _MAX_USUAL_COST_RATIO * row_counts)
+    if design.firm_count < _FIRMS_PER_SUSPECT and 0 < np.count_nonzero(is_usual) <= _ASSUMED_FIRM_COUNT:
+        length = np.median(lengths[is_usual] / sizes[is_usual])
 
     def compute_log_odds(shares: Floats) -> Floats:
         return np.asarray(logit(np.clip(shares, 1 - _MAX_PROMPT_SHARE, _MAX_PROMPT_SHARE)))
@@ -182,7 +187,7 @@ def _estimate_input_prices(design: Design, cells: NDArray[np.intp]) -> Floats:
     errors = _MEDIAN_ERROR_FACTOR * compute_medians(np.ma.abs(slopes - prices)) / np.sqrt(np.maximum(source_counts, 1))
     # The sources that may be false must be a minority. A small federation needs most of its firms instead.
     min_count = np.clip(design.firm_count // 2 + 1, MIN_SCREENED_FIRM_COUNT, 2 * MAX_FAULTY_FIRM_COUNT + 1)
-    is_known = (source_counts >= min_count) & (2 * errors < prices)
+    is_known = (source_counts >= min(min_count, design.firm_count)) & (2 * errors < prices)
     return np.where(is_known, np.minimum(prices, _MAX_PROMPT_SHARE * max_prices), 0)
 
 
