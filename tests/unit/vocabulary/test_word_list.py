@@ -26,7 +26,7 @@ from fedrouter.errors import InvalidInputError, InvalidLogError, LedgerError
 from fedrouter.formats.embedder import adds_default_allowlist
 from fedrouter.formats.identifiers import format_hash
 from fedrouter.simulation.legal import LegalWorld
-from tests.support.embedder import read_spec_fixture
+from tests.support.embedder import get_test_model_directory, read_spec_fixture
 from tests.support.logs import serve_embeddings, write_config, write_json_lines
 
 DEFAULT_SPACE = DEFAULT_EMBEDDER.embedding_space
@@ -590,3 +590,14 @@ def test_word_that_was_common_before_a_rotation_stays_until_an_erasure(tmp_path)
     assert filter_text(open_firm_log(tmp_path, rows), "the walrus lease") == "the walrus lease"
     erase_rows(tmp_path / "state", {"client": ["C1-0"]})
     assert filter_text(open_firm_log(tmp_path, rows), "the walrus lease") == "the lease"
+
+
+def test_feedback_on_texts_keeps_its_sums_at_a_change_of_the_embedder(tmp_path):
+    path = write_json_lines(tmp_path / "log.jsonl", convert_to_feedback(create_rows(400)))
+    first, second = (
+        fedrouter.summarize_log(path, firm_id="f", models=["a"], state_directory=tmp_path / "state", embedder=embedder)
+        for embedder in ("default", str(get_test_model_directory()))
+    )
+    assert first.embedding_space != second.embedding_space
+    assert second.counts.sum() == first.counts.sum() > 350
+    assert second.quality_sums.sum() == pytest.approx(first.quality_sums.sum())
