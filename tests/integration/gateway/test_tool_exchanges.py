@@ -11,9 +11,16 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from fedrouter.integrations.rules.apis import APIS, CHAT_API, RESPONSES_API
+from fedrouter.integrations.rules.apis import APIS, CHAT_API, MESSAGES_API, RESPONSES_API
 from tests.support.gateway import clear_shared_memory, clear_volatile_state, create_completion
-from tests.support.mock_upstream import reply_with_answer, reply_with_error, reply_with_events
+from tests.support.mock_upstream import (
+    create_messages_answer,
+    create_responses_answer,
+    reply_with_answer,
+    reply_with_error,
+    reply_with_events,
+    reply_with_json,
+)
 
 QUESTION = {"role": "user", "content": "Draft a lease"}
 
@@ -106,6 +113,26 @@ def test_tool_exchange_keeps_its_model_when_a_lone_gateway_loses_its_disk(gatewa
     assert json.loads(upstream.requests[-1][1])[api.messages_field] == remove_suffix(messages, call_id)
     # OpenAI's IDs have 29 characters, and its API accepts 40.
     assert {len(text) for text in re.findall(rf"{call_id}\w*", json.dumps(messages))} == {40}
+
+
+@pytest.mark.parametrize("value", ["1", "bail_fr20270114"])
+def test_tags_leave_a_tools_arguments_alone(gateway, upstream, services, value):
+    arguments = {"text": 'a "}" b', "filter": {"id": value}, "id": value}
+    block = {"type": "tool_use", "input": arguments, "id": "1"}
+    upstream.handlers[services.models[0]] = reply_with_json(create_messages_answer("m")[0] | {"content": [block]})
+    (call,) = send_request(gateway, MESSAGES_API, [QUESTION]).json()["content"]
+    assert call["input"] == arguments and call["id"].startswith("1_fr")
+    result = {"role": "user", "content": [{"type": "tool_result", "tool_use_id": call["id"]}]}
+    send_request(gateway, MESSAGES_API, [QUESTION, {"role": "assistant", "content": [call]}, result])
+    assert json.loads(upstream.requests[-1][1])["messages"][1]["content"] == [block]
+
+
+def test_call_of_a_program_keeps_the_id_of_its_caller(gateway, upstream, services):
+    call = {"type": "function_call", "call_id": "call_function", "caller": {"caller_id": "call_program"}}
+    items = [{"type": "program", "call_id": "call_program"}, call]
+    upstream.handlers[services.models[0]] = reply_with_json(create_responses_answer("m")[0] | {"output": items})
+    program, call = send_request(gateway, RESPONSES_API, [QUESTION]).json()["output"]
+    assert program["call_id"] == call["caller"]["caller_id"] and call["call_id"].startswith("call_function_fr")
 
 
 @pytest.mark.parametrize("max_attempts", [2, 3])

@@ -285,7 +285,10 @@ class Answer(msgspec.Struct, eq=False):
                 self._add_call_id(call.get("id"))
         elif "call_id" in entry or entry.get("type") == "tool_use":
             self.has_tool_call = True
-            self._add_call_id(entry.get("call_id") or entry.get("id"))
+            if entry.get("type") in ("program", "program_output"):  # The provider runs it, and calls refer to its ID.
+                self.identifiers.append(entry.get("call_id"))
+            else:
+                self._add_call_id(entry.get("call_id") or entry.get("id"))
         elif entry.get("type") in SERVER_TOOL_CALL_TYPES:
             self.identifiers.append(entry.get("id"))
             if entry["type"] == "server_tool_use" and str(entry.get("name")).endswith("code_execution"):
