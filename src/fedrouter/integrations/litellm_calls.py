@@ -27,9 +27,7 @@ from fedrouter.integrations.litellm_restrictions import (
     read_call_keywords,
     refuse_routing_headers,
     replace_proxy_function,
-    wrap_file_uploads,
-    wrap_pass_through,
-    wrap_web_sockets,
+    wrap_proxy_paths,
 )
 from fedrouter.integrations.rules.answers import EventKind
 from fedrouter.integrations.rules.apis import CHAT_API, COMPLETIONS_API, MESSAGES_API, RESPONSES_API, Api
@@ -177,9 +175,8 @@ def wrap_routers(plugin_type: type) -> None:
         if any(isinstance(plugin, plugin_type) for plugin in router.registry().plugins("routing")):
             _refuse_default_options(router.settings())
             _wrap_token_counts()
-            wrap_pass_through()
-            wrap_web_sockets()
-            wrap_file_uploads(plugin_type)
+            if "litellm.proxy.proxy_server" in sys.modules:
+                wrap_proxy_paths(plugin_type)
             _wrap_text_streams()
             router.select = _wrap_select(router.select)
             for name, api in _APIS_BY_METHOD.items():

@@ -152,8 +152,13 @@ class RoutingPlugin(CustomLogger):
         litellm.logging_callback_manager.drop_callbacks([self])
         self._text_router.close()
 
-    def get_model_groups(self) -> frozenset[str]:
-        return frozenset(self._model_groups)
+    def is_routed_group(self, group: str, deployments: Collection[Any]) -> bool:
+        return group in self._model_groups or self._has_all_models(
+            [deployment["litellm_params"]["model"] for deployment in deployments]
+        )
+
+    def _has_all_models(self, litellm_models: Collection[str]) -> bool:
+        return len(self._models) > 1 and set(litellm_models) == set(self._models.values())
 
     async def record_feedback(self, decision_id: str, quality: float) -> FeedbackReceipt:
         """Record a grade with the cost and the token counts of the answer."""
@@ -174,7 +179,7 @@ class RoutingPlugin(CustomLogger):
             signals.update(context.signals)
             context.signals = signals
         # `model_group` stays the requested name in a fallback or behind an alias, so the candidates are checked too.
-        has_all_models = len(self._models) > 1 and set(context.candidate_models) == set(self._models.values())
+        has_all_models = self._has_all_models(context.candidate_models)
         if has_all_models and not is_retry and metadata.get("model_group_alias"):
             self._model_groups.add(str(metadata["model_group_alias"]))
         call: Any = context.signals.setdefault(_CALL_KEY, {})

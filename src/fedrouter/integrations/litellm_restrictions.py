@@ -1,5 +1,6 @@
 """Where LiteLLM could lose a restriction: in its own keywords, a synchronous call or a pass-through path."""
 
+import asyncio
 import contextlib
 import functools
 import importlib
@@ -152,13 +153,38 @@ def wrap_synchronous_calls() -> None:
     utilities.function_setup = set_up_checked_function
 
 
-def wrap_pass_through() -> None:
+@functools.cache
+def wrap_proxy_paths(plugin_type: Any) -> None:
+    """Call this only in LiteLLM's proxy."""
+    _wrap_pass_through()
+    _wrap_forms()
+    _wrap_file_uploads(plugin_type)
+    _wrap_web_sockets()
+
+
+def _wrap_forms() -> None:
+    """A client sends an object in a form as fields such as `fedrouter[client]`, which the proxy forwards or drops."""
+    requests: Any = importlib.import_module("starlette.requests")
+    parse_form = requests.Request._get_form
+
+    @functools.wraps(parse_form)
+    async def parse_checked_form(request: Any, **keywords: Any) -> Any:
+        form = await parse_form(request, **keywords)
+        try:
+            refuse_misplaced_parameters(name.partition("[")[0] for name in form)
+            if (file := getattr(form.get("file"), "file", None)) is not None:
+                await asyncio.to_thread(refuse_batch_options, {"purpose": form.get("purpose"), "file": file})
+        except InvalidInputError as error:
+            raise requests.HTTPException(400, f"a form takes no restriction or label: {error}") from None
+        return form
+
+    requests.Request._get_form = parse_checked_form
+
+
+def _wrap_pass_through() -> None:
     """The proxy's paths such as `/anthropic/v1/messages` forward the caller's body and headers to one provider."""
-    if "litellm.proxy.proxy_server" not in sys.modules:
-        return
     endpoints: Any = importlib.import_module("litellm.proxy.pass_through_endpoints.pass_through_endpoints")
-    if hasattr(forward_request := endpoints.pass_through_request, "refuses_restrictions"):
-        return
+    forward_request = endpoints.pass_through_request
 
     @functools.wraps(forward_request)
     async def forward_checked_request(request: Any, *arguments: Any, **keywords: Any) -> Any:
@@ -172,38 +198,35 @@ def wrap_pass_through() -> None:
             raise endpoints.ProxyException(message, "invalid_request_error", FIELD_NAME, 400) from None
         return await forward_request(request, *arguments, **keywords)
 
-    vars(forward_checked_request)["refuses_restrictions"] = True
     replace_proxy_function(forward_request, forward_checked_request)
 
 
-def wrap_file_uploads(plugin_type: Any) -> None:
+def _wrap_file_uploads(plugin_type: Any) -> None:
     """The proxy sends a group's file to its first deployment, and no hook learns the group."""
-    if "litellm.proxy.proxy_server" not in sys.modules:
-        return
     endpoints: Any = importlib.import_module("litellm.proxy.openai_files_endpoints.files_endpoints")
-    if hasattr(route_file := endpoints.route_create_file, "refuses_restrictions"):
-        return
+    route_file = endpoints.route_create_file
 
     @functools.wraps(route_file)
     async def route_checked_file(**keywords: Any) -> Any:
         groups = {keywords["model"], keywords["router_model"], *keywords["target_model_names_list"]}
-        plugins = keywords["llm_router"].registry().plugins("routing") if keywords["purpose"] == "batch" else ()
-        if any(isinstance(plugin, plugin_type) and groups & plugin.get_model_groups() for plugin in plugins):
+        registry = keywords["llm_router"].registry()
+        if keywords["purpose"] == "batch" and any(
+            plugin.is_routed_group(group, registry.deployments(group) or ())
+            for plugin in registry.plugins("routing")
+            if isinstance(plugin, plugin_type)
+            for group in filter(None, groups)
+        ):
             message = f"{InvalidInputError.code}: a routed group takes no batch file, expected single requests"
             raise BadRequestError(message, str(keywords["model"]), FIELD_NAME)
         return await route_file(**keywords)
 
-    vars(route_checked_file)["refuses_restrictions"] = True
     replace_proxy_function(route_file, route_checked_file)
 
 
-def wrap_web_sockets() -> None:
+def _wrap_web_sockets() -> None:
     """The proxy relays each event of a WebSocket to one provider, past all hooks."""
-    if "litellm.proxy.proxy_server" not in sys.modules:
-        return
     sockets: Any = importlib.import_module("starlette.websockets")
-    if hasattr(receive_message := sockets.WebSocket.receive, "refuses_restrictions"):
-        return
+    receive_message = sockets.WebSocket.receive
 
     @functools.wraps(receive_message)
     async def receive_checked_message(socket: Any) -> Any:
@@ -221,7 +244,6 @@ def wrap_web_sockets() -> None:
             raise sockets.WebSocketDisconnect(_POLICY_VIOLATION_CODE) from None
         return message
 
-    vars(receive_checked_message)["refuses_restrictions"] = True
     sockets.WebSocket.receive = receive_checked_message
 
 

@@ -273,8 +273,19 @@ def test_batch_file_refuses_routed_groups_restrictions_and_labels(proxy, upstrea
     body = {"model": group, "messages": MESSAGES}
     lines = [request | {"custom_id": str(index), "body": body | fields if index else body} for index in range(2)]
     content = "\n".join(map(json.dumps, lines)).encode()
-    with pytest.raises(openai.BadRequestError, match="invalid_input"):
-        proxy.client.files.create(file=("a.jsonl", content), purpose="batch", extra_body={"model": group})
+    options = {"headers": {"authorization": f"Bearer {proxy.token}"}, "timeout": 60, "trust_env": False}
+    form = {"data": {"model": group, "purpose": "batch"}, "files": {"file": ("a.jsonl", content)}}
+    reply = httpx.post(f"{proxy.url}/v1/files", **form, **options)
+    assert reply.status_code == 400 and "takes no " in reply.text
+
+
+@pytest.mark.parametrize("prefix", ["", "/openai_passthrough"])
+@pytest.mark.parametrize("name", ["fedrouter[client]", "allowed_models[]"])
+def test_form_refuses_restrictions_and_labels(proxy, prefix, name):
+    options = {"headers": {"authorization": f"Bearer {proxy.token}"}, "timeout": 60, "trust_env": False}
+    form = {"data": {"model": "direct", name: "Acme"}, "files": {"file": ("a.wav", b"RIFF")}}
+    reply = httpx.post(f"{proxy.url}{prefix}/v1/audio/transcriptions", **form, **options)
+    assert reply.status_code == 400 and "a form takes no restriction" in reply.text
 
 
 @pytest.mark.parametrize(
