@@ -15,6 +15,10 @@ The catch-up follows the records back from the coordinator's digest to the backu
 | Put the erasures into the next upload's record | Misses an erasure that no upload follows, although the coordinator already refuses the backup |
 | Record only the indices of the erased queries | Later rows of that client would be released |
 
+An independent tester then found four ways to spoil a restored backup. Two are fixed: `erase` now refuses a backup that lacks only an erasure, and an answer's digest is derived from the answer, so giving it
+again does not fork the ledger (`test_other_erasure_is_refused_until_the_backup_has_its_lost_one`, `test_backup_that_gets_the_same_answer_again_catches_up`). Two are open, and were not attempted: a later `erasures.json` is
+applied before the lost uploads (`test_backup_that_is_copied_over_the_state_directory_catches_up`, a strict `xfail`), and a pass that held every row leaves no record.
+
 **What remains.** An upload from before a lost erasure is not repeated with a hosted embedder, which would get the erased texts. Nor can it be repeated once the erased rows are deleted from the log or the feedback.
 A backup after each upload avoids both. A read-only log has no records, and nothing else outlives the lost disk: nothing of the ledger may go to the coordinator. A firm store covers that case. `test_backup_of_a_read_only_log_from_before_an_erasure_catches_up` is a strict `xfail`.
 

@@ -232,10 +232,37 @@ def test_backup_of_a_read_only_log_from_before_an_erasure_catches_up(firm):
     firm.upload_file(None, "backup")
 
 
+def test_other_erasure_is_refused_until_the_backup_has_its_lost_one(firm):
+    backup, identifiers = firm.directory / "backup", {"client": ["client-1"]}
+    erase_rows(firm.directory / "state", {"client": ["client-0"]}, firm.credentials)
+    with pytest.raises(LedgerError, match="nothing was erased"):
+        erase_rows(backup, identifiers, firm.credentials)
+    firm.upload_file(None, "backup")
+    assert erase_rows(backup, identifiers, firm.credentials).query_count > 50
+
+
+def test_backup_that_gets_the_same_answer_again_catches_up(firm):
+    firm.upload_file(1, settings=ReleaseSettings(append_only=False))
+    shutil.copytree(firm.directory / "state", firm.directory / "second")
+    run_command("client", "holds", "resolve", 1, "--new", "--state-directory", firm.directory / "state")
+    erase_rows(firm.directory / "state", {"client": ["client-0"]}, firm.credentials)
+    run_command("client", "holds", "resolve", 1, "--new", "--state-directory", firm.directory / "second")
+    firm.upload_file(None, "second")
+    assert LedgerStore(firm.directory / "second").load_erased_set()
+
+
+@pytest.mark.xfail(strict=True, raises=LedgerError, reason="the kept erasure is applied before the lost upload")
+def test_backup_that_is_copied_over_the_state_directory_catches_up(firm):
+    firm.upload_file(1)
+    erase_rows(firm.directory / "state", {"client": ["client-0"]}, firm.credentials)
+    shutil.copytree(firm.directory / "backup", firm.directory / "state", dirs_exist_ok=True)
+    firm.upload_file(None)
+
+
 def test_refused_erasure_leaves_a_backup_able_to_catch_up(firm):
     firm.upload_file(1)
     backup, identifiers = firm.directory / "backup", {"client": ["client-0"]}
-    with pytest.raises(LedgerError, match="lacks 1 uploads, and nothing was erased"):
+    with pytest.raises(LedgerError, match="lacks 1 uploads, erasures or answers, and nothing was erased"):
         erase_rows(backup, identifiers, firm.credentials)
     with pytest.raises(ConflictError, match="nothing was sent"):
         firm.upload_file(None, "backup", approved_digest="none")

@@ -186,16 +186,16 @@ def _announce_erasure(session: LedgerSession, ledger: Ledger) -> None:
 
 
 def _refuse_backup(store: LedgerStore, connection: CoordinatorConnection) -> None:
-    """After an erasure, a backup could not repeat the uploads that it lacks, and only a reset would remain."""
-    lost_uploads = []
+    """After an erasure, a backup could not repeat the releases that it lacks, and only a reset would remain."""
+    lost_count = 0
     with suppress(FedRouterError), connection.use_retry_time(0):
         session, directory = LedgerSession(connection, store), find_record_directory(store)
-        lost_uploads = [upload for upload, _ in list_lost_releases(session, store.load_header(), directory) if upload]
-    if lost_uploads:
+        lost_count = len(list_lost_releases(session, store.load_header(), directory))
+    if lost_count:
         raise LedgerError(
-            f"the ledger in state_directory={str(store.directory)!r} is an old copy that lacks {len(lost_uploads)} "
-            "uploads, and nothing was erased. Run `fedrouter client upload` with `--approved-digest none`, which "
-            "brings the ledger up to date and sends nothing, or else `reset-ledger`; then repeat this command"
+            f"the ledger in state_directory={str(store.directory)!r} is an old copy that lacks {lost_count} uploads, "
+            "erasures or answers, and nothing was erased. Run `fedrouter client upload` with `--approved-digest none`, "
+            "which brings the ledger up to date and sends nothing, or else `reset-ledger`; then repeat this command"
         )
 
 

@@ -2,6 +2,7 @@
 
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 
 from fedrouter.client.identity.suspected_duplicates import find_suspected_duplicates
@@ -21,6 +22,7 @@ from fedrouter.client.log_source import LogSource, get_row_identity, is_declared
 from fedrouter.client.settings import ReleaseSettings, RowIdentity
 from fedrouter.errors import ConflictError, NotFoundError
 from fedrouter.formats.federation import get_time_ms
+from fedrouter.formats.signatures import compute_digest
 from fedrouter.numerics.arrays import Array
 
 # These holds are about single rows, and not about those that have left the log.
@@ -125,7 +127,9 @@ def resolve_hold(ledger: Ledger, hold_id: int, resolution: HoldResolution) -> Ho
             # The answer also covers the queries that these seemed to copy.
             clusters = ledger.get_query_clusters(np.arange(ledger.queries.count))
             ledger.queries.values["is_anonymous"][np.isin(clusters, clusters[evaluations["query"][indices]])] = False
-    header.append_release("resolution")
+    # Two copies of a ledger that get one answer stay the same ledger.
+    key = header.text_key, [release.ledger_digest for release in header.releases[-1:]], hold_id, resolution
+    header.append_release("resolution", ledger_digest=compute_digest(msgspec.json.encode([key, len(indices)])))
     return hold
 
 

@@ -54,7 +54,8 @@ def replay_lost_uploads(
         for index, (upload, record) in enumerate(releases):
             if upload is None:
                 assert record is not None
-                _replay_change(session.store, record)
+                if not _replay_change(session.store, record):
+                    return
                 continue
             inputs = load_pass_inputs(log_path, upload.receipt.upload_digest) if log_path else None
             precedes_erasure = any(later and later.erasures for _, later in releases[index:])
@@ -101,8 +102,8 @@ def list_lost_releases(
     return [(entry, None) for entry in entries] if len(entries) == status.ledger_sequence - header.sequence else []
 
 
-def _replay_change(store: LedgerStore, record: ReleaseInputs) -> None:
-    """Apply an erasure or the answer to a hold again."""
+def _replay_change(store: LedgerStore, record: ReleaseInputs) -> bool:
+    """Apply an erasure or the answer to a hold again. Return False if the ledger lacks the hold that was answered."""
     if record.release.kind == "erasure":
         directories = select_writable_caches(list_cache_directories(store.directory))
         (records := LedgerRecords(store, directories)).ledger.header.add_erasures(record.erasures)
@@ -110,12 +111,16 @@ def _replay_change(store: LedgerStore, record: ReleaseInputs) -> None:
         finish_erasures(store)
     else:
         ledger = store.load_ledger()
-        releases = ledger.header.releases.copy()
+        # A pass that had nothing to release leaves holds, but no record. The digest covers the size of the hold.
+        if max(record.resolutions) > len(ledger.header.holds):
+            return False
         for hold_id, resolution in record.resolutions.items():
             resolve_hold(ledger, hold_id, resolution)
-        ledger.header.releases = [*releases, record.release]
+        if ledger.header.releases[-1].ledger_digest != record.release.ledger_digest:
+            return False
         store.save_ledger(ledger)
     logger.warning("the ledger was an old copy, and has repeated its lost %s", record.release.kind)
+    return True
 
 
 def _has_hosted_embedder(source: LogSource) -> bool:
