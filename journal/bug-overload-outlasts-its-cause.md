@@ -26,3 +26,18 @@ An earlier attempt at the last run ended because three connections closed withou
 **Cost.** Near its capacity, a worker returns to the long limit more often.
 
 **Test.** `test_pauses_after_an_overload_do_not_prolong_it` in `tests/unit/integrations/test_admission.py`.
+
+## Requests in bursts
+
+Near its capacity, a worker never starts 64 requests in a row without waiting, because each burst leaves a short queue. So the short limit stayed, and each pause renewed it. With a simulated clock, bursts at three quarters
+of the capacity and a pause of 0.2 s after every 0.6 s, a worker refused 748 of 9,600 requests after an overload, and none without one. The 64 now count from the last refusal, and it refuses none (the case `bursts` of the same test).
+
+Real processes could not show that gain, since the machine's load average was about 70 and a request's CPU time varied by a fifth. Single runs with two overloads of 3,000 a second for 25 s, as shares refused in intervals of 10 s:
+
+| Rate | Share of a core | Rule | Before any overload | After them |
+|---|---|---|---|---|
+| 400 | 0.73 to 0.80 | Old | 0% | 0%, 0%, 0% |
+| 850 | 0.87 to 0.94 | Old | 0% | 1.6%, 18%, 10% |
+| 850 | 0.88 to 0.95 | New | 5.3% | 6.4%, 4.1%, 0% |
+
+An overload leaves no lasting cost: at 400 a second, an answer took 1.96 ms of CPU time before, and 1.82 to 2.01 after. At 850, the worker is at its capacity, and refuses requests also without an earlier overload.

@@ -49,7 +49,17 @@ def test_overload_is_refused_while_the_worker_stays_busy_and_its_queue_short(clo
     assert len(delays) >= 500 * int(16 * min(load, 1)) and max(delays[-5000:]) < 0.1 and max(delays) < 0.6
 
 
-def test_pauses_after_an_overload_do_not_prolong_it(clock):
+@pytest.mark.parametrize(
+    "iterations",
+    [
+        # At half of the capacity, with a pause of 0.4 s after every 0.7 s.
+        ([(8, 0.02)] * 10 + [(160, 0.4)] + [(8, 0.02)] * 25) * 5,
+        # At three quarters, in bursts that each leave a short queue, with a pause of 0.2 s after every 0.6 s.
+        ([(20, 0.02), (4, 0.02)] * 15 + [(120, 0.2)]) * 20,
+    ],
+    ids=["even", "bursts"],
+)
+def test_pauses_after_an_overload_do_not_prolong_it(clock, iterations):
     async def count_refusals(arrival_count, seconds):
         """Run one iteration of the event loop."""
         clock.now += seconds
@@ -63,8 +73,6 @@ def test_pauses_after_an_overload_do_not_prolong_it(clock):
         assert sum([await count_refusals(48, 0.02) for _ in range(100)])
         for _ in range(20):
             await count_refusals(0, 0.001)
-        # At half of the capacity, with a pause of 0.4 s after every 0.7 s.
-        iterations = ([(8, 0.02)] * 10 + [(160, 0.4)] + [(8, 0.02)] * 25) * 5
         assert not sum([await count_refusals(*iteration) for iteration in iterations])
 
     admission = None

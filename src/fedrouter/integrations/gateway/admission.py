@@ -15,7 +15,7 @@ _MAX_BATCH_COUNT, _MAX_BATCH_DELAY_SECONDS = 64, 0.015
 _SIZE_PER_START = 64 << 10
 # A burst may make a request wait for the first time. From a refusal on the second applies, until a second has none.
 _MAX_BURST_WAIT_SECONDS, _MAX_OVERLOAD_WAIT_SECONDS, _OVERLOAD_SECONDS = 0.5, 0.05, 1.0
-# An overload also ends once this many requests in a row have started without waiting.
+# An overload also ends once this many requests have started without waiting since the last refusal.
 _RECOVERY_START_COUNT = 4 * _MAX_START_COUNT
 # The queue's rate is known once it has existed for this long. A shorter pause of the worker refuses nothing.
 _MIN_QUEUE_SECONDS = 0.25
@@ -54,7 +54,7 @@ class Admission:
             if now >= self._overload_end_time:
                 max_wait_seconds = _MAX_BURST_WAIT_SECONDS if queue_seconds >= _MIN_QUEUE_SECONDS else math.inf
             if self._queued_count * queue_seconds > self._dequeued_count * max_wait_seconds:
-                self._overload_end_time, self.is_shedding = now + _OVERLOAD_SECONDS, True
+                self._overload_end_time, self.is_shedding, self._unqueued_count = now + _OVERLOAD_SECONDS, True, 0
                 return "requests arrive faster than the worker can serve them"
         if self._request_count >= self._max_request_count:
             return f"the worker has max_open_requests={self._max_request_count}"
@@ -71,7 +71,7 @@ class Admission:
                 self._queue_start_time, self._dequeued_count = ticket.arrival_time, _MAX_START_COUNT
             ticket.turn = self._loop.create_future()
             self._queue.append(ticket)
-            self._queued_count, self._unqueued_count = self._queued_count + ticket.start_count, 0
+            self._queued_count += ticket.start_count
         else:
             self._count_start(ticket)
             self._unqueued_count += 1
