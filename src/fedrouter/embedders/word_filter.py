@@ -102,6 +102,16 @@ class WordFilter:
         """Put spaces between the words of a script without them."""
         return _UNSPACED_PATTERN.sub(self._insert_spaces, text) if self.unspaced_words else text
 
+    def list_unspaced_parts(self, name: str) -> list[str]:
+        """Return each listed word within `name`. The characters before a name decide into which of them it is split."""
+        parts = (
+            run[start:end]
+            for run in (_UNSPACED_PATTERN.findall(name) if self.unspaced_words else ())
+            for start in range(len(run))
+            for end in range(start + 1, min(start + _MAX_UNSPACED_WORD_LENGTH, len(run)) + 1)
+        )
+        return list(filter(self.unspaced_words.__contains__, parts))
+
     def _insert_spaces(self, match: re.Match[str]) -> str:
         """Split a run of characters into the longest listed words, from the left, and single other characters."""
         run, words, start = match[0], [], 0

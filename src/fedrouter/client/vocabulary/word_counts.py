@@ -82,7 +82,8 @@ class WordCounts:
 
     def _find_words(self, names: Iterable[str]) -> Iterator[tuple[str, list[int]]]:
         for name in names:
-            indices = map(self._lexicon.indices.get, map(fold_word, split_words(self._word_filter.prepare_text(name))))
+            words = split_words(self._word_filter.prepare_text(name)) + self._word_filter.list_unspaced_parts(name)
+            indices = map(self._lexicon.indices.get, map(fold_word, words))
             yield name, [index for index in indices if index is not None]
 
     def add_texts(self, batch: LabeledTexts, digests: Array) -> None:
