@@ -22,6 +22,9 @@ Until that pass, no process knew the text, because `client erase` is not given t
 
 A log that a program passes as an object has no location, and neither has one whose latest upload was by an earlier release.
 
+An independent tester found two faults in this fix. A missing location gave no warning. And a backup that caught up repeated the erasure without the log's texts, which were in an entry of their own, so later repeats were uploaded.
+The erasure's own entry now has them too.
+
 **Cost.** A digest of each text in the first pass over a log that holds an erased row. Each erasure reads a text log once more.
 
 **Tests.** `test_feedback_that_repeats_an_erased_row_reaches_no_hosted_embedder`, and `test_erasure_log_for_the_judge_has_the_texts_that_were_unread_at_the_erasure`.

@@ -48,6 +48,7 @@ def erase_queries(
 ) -> None:
     """Keep rows out of all later uploads, and list the uploads that held them. This cannot be undone."""
     from fedrouter.cli.firm_erasure import FirmErasure
+    from fedrouter.client.erasure.log_location import record_log_location
     from fedrouter.client.ledger.store import LedgerStore
     from fedrouter.router.state.named_store import open_named_store
 
@@ -81,6 +82,7 @@ def erase_queries(
             # The store's copy of the ledger is erased through a directory of its own.
             store = LedgerStore(stack.enter_context(TemporaryDirectory(prefix="fedrouter-ledger-")), store_url, member)
             store.fetch_ledger()
+            record_log_location(store, [], None)
             state_directory = store.directory if store.ledger_path.exists() else None
         erasure = FirmErasure(
             state_directory, directories, confirm_unattributed, blend or (), member, cache_directory, dry_run, store_url

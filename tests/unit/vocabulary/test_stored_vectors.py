@@ -153,11 +153,12 @@ def test_client_on_another_machine_gives_the_store_the_texts_of_its_unread_rows(
     assert find_erased_texts(erased_set, [row["query"] for row in rows]).tolist() == [False] * 595 + [True] * 5
 
 
-def test_erasure_succeeds_with_a_warning_if_the_log_has_moved(tmp_path, caplog):
+@pytest.mark.parametrize("missing_name", ["log.jsonl", "state/log-location.json"])
+def test_erasure_succeeds_with_a_warning_if_it_cannot_find_the_log(tmp_path, caplog, missing_name):
     options = {"firm_id": "f", "models": ["a"], "embedder": "default", "state_directory": tmp_path / "state"}
     rows = [row | {"client": "Acme" if index >= 595 else "Beta"} for index, row in enumerate(create_legal_rows(600, 0))]
-    fedrouter.summarize_log(path := write_json_lines(tmp_path / "log.jsonl", rows), **options)
-    path.unlink()
+    fedrouter.summarize_log(write_json_lines(tmp_path / "log.jsonl", rows), **options)
+    (tmp_path / missing_name).unlink()
     assert erase_rows(tmp_path / "state", {"client": ["Acme"]}).query_count == 5
     assert "the log cannot be read" in caplog.text
 
@@ -171,3 +172,6 @@ def test_judge_knows_the_text_of_an_erased_unread_row_before_the_next_upload(tmp
     ErasureSender(tmp_path / "state", lambda: [create_private_directory(tmp_path / "node")], None, "").send_erasures()
     erased_set = open_erasure_log(tmp_path / "node").get_erased_set()
     assert find_erased_texts(erased_set, [row["query"] for row in rows[595:]]).tolist() == [True] * 5
+    # A backup of the ledger that catches up repeats only the entry with the identifiers.
+    entries = [entry for entry in LedgerStore(tmp_path / "state").list_erasures() if entry.identifiers]
+    assert find_erased_texts(ErasedSet(entries), [rows[-1]["query"]]).all()

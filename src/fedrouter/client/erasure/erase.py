@@ -3,6 +3,7 @@
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from contextlib import AbstractContextManager, nullcontext, suppress
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 import msgspec
 
@@ -34,6 +35,9 @@ from fedrouter.formats.files import PathLike
 from fedrouter.formats.identifiers import Identifier, IdentifierKind, parse_identifier
 from fedrouter.http.transport import MIN_CONTACT_TIMEOUT_SECONDS, CoordinatorConnection
 from fedrouter.numerics.arrays import Array
+
+if TYPE_CHECKING:
+    from fedrouter.client.erasure.log_texts import LogTexts
 
 Identifiers = Mapping[IdentifierKind, Sequence[str]]
 
@@ -144,11 +148,13 @@ def erase_rows(
             _refuse_backup(store, connection)
         if cache_directory:
             record_cache_directory(store.directory, cache_directory)
+        # The entry has the log's texts too, because a backup that catches up repeats only this one.
+        log_texts = _open_log_texts(store, has_texts=ledger.text_digests.count > 0)
+        entry = entry.add_texts(log_texts.record_texts(entry), [ledger.header.text_key])
         if (entry := add_ledger_texts(entry, ledger)) in ledger.header.erasures:
             entry = entry.create_repeat()
         # Before any repeated request, so that the erasure holds even if the coordinator is down.
-        store.erasure_log.apply_entry(entry, [records, CacheRecords(cache_directories)])
-        record_log_texts(store)
+        store.erasure_log.apply_entry(entry, [records, CacheRecords(cache_directories), log_texts])
         if connection:
             try:
                 _announce_erasure(LedgerSession(connection, store), ledger)
@@ -159,10 +165,14 @@ def erase_rows(
 
 def record_log_texts(store: LedgerStore) -> None:
     """Add an entry with the texts that the log has of the erasures since the last call. Call this with the lock."""
+    store.erasure_log.finish_entries([_open_log_texts(store)])
+
+
+def _open_log_texts(store: LedgerStore, has_texts: bool = False) -> "LogTexts":
     # Imported on use, as in `open_source`.
     from fedrouter.client.erasure.log_texts import LogTexts
 
-    store.erasure_log.finish_entries([LogTexts(store)])
+    return LogTexts(store, has_texts)
 
 
 def list_text_entries(state_directory: Path) -> list[ErasureEntry]:

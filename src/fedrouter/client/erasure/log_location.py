@@ -13,7 +13,7 @@ _FILE_NAME = "log-location.json"
 
 
 class LogLocation(msgspec.Struct):
-    """The paths are absolute."""
+    """The paths are absolute. There are none if the log belongs to another state directory of a shared store."""
 
     paths: list[str]
     log_config: str | None

@@ -18,7 +18,7 @@ from fedrouter.client.logs.texts import extract_texts, read_recorded_digests
 from fedrouter.client.vocabulary.log_words import create_word_request
 from fedrouter.embedders.messages import extract_query_text, extract_question_text
 from fedrouter.embedders.text_digest import apply_digest_key
-from fedrouter.errors import FedRouterError
+from fedrouter.errors import FedRouterError, NotFoundError
 from fedrouter.formats.erasure_log import ErasedSet, ErasureEntry, StoreMatches
 from fedrouter.formats.packed_sets import DigestSet, merge_digests
 from fedrouter.numerics.arrays import Array
@@ -31,32 +31,41 @@ class LogTexts:
 
     name = "log_texts"
 
-    def __init__(self, store: LedgerStore) -> None:
-        self._store = store
+    def __init__(self, store: LedgerStore, has_texts: bool = False) -> None:
+        """It serves one erasure. `has_texts` means that the ledger has read texts, also through a hosted embedder."""
+        self._store, self._has_texts = store, has_texts
+        self._keyed_digests: DigestSet | None = None
 
     def find_records(self, entry: ErasureEntry) -> StoreMatches:
         return StoreMatches()
 
     def redact_records(self, entry: ErasureEntry) -> int:
-        """A log that cannot be read must not stop an erasure. The next pass over it records the same texts."""
-        header = self._store.load_header()
+        return 0 if self._keyed_digests is not None else len(self.record_texts(entry))
+
+    def record_texts(self, entry: ErasureEntry) -> DigestSet:
+        """Add an entry for the new texts of the erased rows, and return the keyed digests of all of them.
+
+        A log that cannot be read must not stop an erasure. The next pass over it records the same texts.
+        """
+        header, digests = self._store.load_header(), DigestSet()
         try:
             digests = self._read_digests(entry, has_pinned_embedder=header.embedder is not None)
         except (FedRouterError, OSError, msgspec.DecodeError) as error:
             _logger.warning(
-                "the log cannot be read, so until the next upload the judge can get a repeat of an erased text that "
-                "no upload has read; repeat the erasure as a user who can read the log",
+                "the log cannot be read, so a repeat of an erased text that no upload has read is not yet recognized; "
+                "keep the erased rows in the log until the next upload",
                 extra={"error": str(error)},
             )
-            return 0
         known_texts = ErasedSet(self._store.list_erasures()).text_fingerprints
-        new_digests = digests.subtract(known_texts).values
-        if new_texts := merge_digests(apply_digest_key(new_digests, header.text_key)).subtract(known_texts):
+        self._keyed_digests = merge_digests(apply_digest_key(digests.subtract(known_texts).values, header.text_key))
+        if new_texts := self._keyed_digests.subtract(known_texts):
             self._store.erasure_log.append_entries([ErasureEntry().add_texts(new_texts, [header.text_key])])
-        return len(new_texts)
+        return self._keyed_digests
 
     def _read_digests(self, entry: ErasureEntry, has_pinned_embedder: bool) -> DigestSet:
-        if (location := load_log_location(self._store)) is None:
+        if (location := load_log_location(self._store)) is None and (has_pinned_embedder or self._has_texts):
+            raise NotFoundError("no upload from this state directory has recorded where the log is")
+        if location is None or not location.paths:
             return DigestSet()
         config = load_log_config(location.log_config) if location.log_config else LogConfig()
         if not (has_pinned_embedder or config.embedder):
