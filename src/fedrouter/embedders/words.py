@@ -44,9 +44,9 @@ DIGIT_SEPARATORS = ",."
 
 _ZERO, _NINE, _CAPITAL_A, _CAPITAL_Z, _SPACE, _COMMA, _PERIOD = f"09AZ {DIGIT_SEPARATORS}".encode()
 # The last entry stands for all code points above the Basic Multilingual Plane.
-IS_WORD_CHARACTER = np.ones(0x10001, np.uint8)
+_IS_WORD_CHARACTER = np.ones(0x10001, np.uint8)
 for _first, _last in _SEPARATOR_RANGES:
-    IS_WORD_CHARACTER[_first : _last + 1] = 0
+    _IS_WORD_CHARACTER[_first : _last + 1] = 0
 _IS_SENTENCE_END = np.isin(np.arange(256), list(b".?!:\n"))
 MAX_NAME_HASH, NAME_BIT_COUNT = 255, 60
 # The columns of `FilteredTexts.notes` for capitalized words.
@@ -150,7 +150,7 @@ def read_code_point(content: bytes | Array, index: int, end: int) -> tuple[int, 
 
 @compile_inline
 def _is_word_character(code_point: int) -> bool:
-    return bool(IS_WORD_CHARACTER[uint64(min(code_point, 0x10000))])
+    return bool(_IS_WORD_CHARACTER[uint64(min(code_point, 0x10000))])
 
 
 @compile_inline

@@ -109,7 +109,7 @@ def remove_listed_words(word_filter, texts, listed_words):
 
 def test_listed_words_are_removed_like_names():
     texts = ["pay Acme target in Court, lease 7", "target"]
-    assert remove_listed_words(FILTER, texts, ["target", "Court"]) == ["pay in lease 0", ""]
+    assert remove_listed_words(FILTER, texts, ["target", "Court"]) == ["pay in , lease 0", ""]
     assert FILTER.list_removed_words("Ask Acme about target 7") == ["Acme", "7"]
 
 

@@ -55,12 +55,6 @@ def test_other_text_is_embedded_whole(cell):
     assert extract_text(cell) == cell
 
 
-def embed_messages_whole(patch):
-    """As the earlier releases did, with all of their punctuation."""
-    patch.setattr("fedrouter.client.logs.texts._MESSAGES_PATTERN", re.compile("(?!)"))
-    patch.setattr("fedrouter.client.vocabulary.word_list.remove_name_punctuation", lambda _, sizes: sizes.sum())
-
-
 def test_messages_that_an_earlier_release_embedded_whole_stay_in_uploads(tmp_path, monkeypatch):
     def count_evaluations(row_count):
         frame[:row_count].to_csv(tmp_path / "log.csv")
@@ -70,7 +64,7 @@ def test_messages_that_an_earlier_release_embedded_whole_stay_in_uploads(tmp_pat
     frame = create_text_frame(201).assign(query_id=range(201))
     frame["query"] = [[MESSAGES[0], {"role": "user", "content": " ".join([text] * 3)}] for text in frame["query"]]
     with monkeypatch.context() as patch:
-        embed_messages_whole(patch)
+        patch.setattr("fedrouter.client.logs.texts._MESSAGES_PATTERN", re.compile("(?!)"))
         evaluation_count = count_evaluations(200)
     assert count_evaluations(201) >= evaluation_count
 
@@ -95,7 +89,7 @@ def test_messages_that_an_earlier_release_embedded_whole_are_not_released_again(
         config = server.config
         config_path = write_config(tmp_path, config) if is_hosted else None
         with monkeypatch.context() as patch:
-            embed_messages_whole(patch)
+            patch.setattr("fedrouter.client.logs.texts._MESSAGES_PATTERN", re.compile("(?!)"))
             assert count_evaluations(frame[:200]) == 200
         server.inputs.clear()
         assert count_evaluations(frame[:400].sample(frac=1, random_state=0)) == 400
@@ -111,7 +105,7 @@ def test_messages_that_were_embedded_whole_keep_their_groups_in_another_space(tm
     frame.to_csv(path := tmp_path / "log.csv", index=False)
     options = {"firm_id": "f", "models": ["small"], "state_directory": tmp_path / "state"}
     with monkeypatch.context() as patch:
-        embed_messages_whole(patch)
+        patch.setattr("fedrouter.client.logs.texts._MESSAGES_PATTERN", re.compile("(?!)"))
         old_summary = summarize_log(path, embedder=str(get_test_model_directory()), **options)
     new_summary = summarize_log(path, embedder=str(get_test_model_directory(1)), **options)
     assert new_summary.sizes.tolist() == old_summary.sizes.tolist()
@@ -128,7 +122,7 @@ def test_messages_that_an_earlier_release_erased_whole_are_not_embedded_again(tm
         config = server.config
         options = {"state_directory": tmp_path / "state", "log_config": write_config(tmp_path, config)}
         with monkeypatch.context() as patch:
-            embed_messages_whole(patch)
+            patch.setattr("fedrouter.client.logs.texts._MESSAGES_PATTERN", re.compile("(?!)"))
             summarize_rows("Acme")
         erase_rows(tmp_path / "state", {"client": ["Acme"]})
         server.inputs.clear()

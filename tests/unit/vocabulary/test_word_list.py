@@ -127,7 +127,7 @@ def test_reason_for_which_an_ordinary_word_is_removed(tmp_path, rows, expected_r
     uses = log.word_list.uses
     assert uses["target"].removal_reason == expected_reason
     assert {uses[word].removal_reason for word in TOPICS.split()} == {None}
-    expected_text = "Explain the lease of" + " target" * (expected_reason is None)
+    expected_text = "Explain the lease of " + "target" * (expected_reason is None)
     assert filter_text(log, "Explain the lease of target") == expected_text
 
 
@@ -147,7 +147,7 @@ def test_feedback_loses_the_lower_case_of_a_party_as_its_text_would(tmp_path, na
 
 def test_unseen_word_is_removed_unless_it_is_a_term_or_the_log_is_tiny(tmp_path):
     text = "does estoppel void the lease of walrus"
-    assert filter_text(open_text_log(tmp_path, create_rows(400)), text) == "does estoppel void the lease of"
+    assert filter_text(open_text_log(tmp_path, create_rows(400)), text) == "does estoppel void the lease of "
     assert filter_text(open_text_log(tmp_path, create_rows(8, client=None)), text) == text
 
 

@@ -36,6 +36,7 @@ from fedrouter.client.logs.texts import (
 )
 from fedrouter.client.logs.vectors import find_dimension, parse_embeddings
 from fedrouter.client.string_arrays import select_strings
+from fedrouter.client.vocabulary.name_punctuation import remove_name_punctuation
 from fedrouter.client.vocabulary.word_list import WordList
 from fedrouter.embedders import Embedder
 from fedrouter.errors import EmbeddingSpaceError
@@ -316,7 +317,9 @@ class RowConverter:
         if not (texts and self.embedder and self.word_list):
             return texts
         inputs = self.word_list.filter_texts(label_texts(texts, labels, self.embedder, row_count))
-        return dict(zip(texts, inputs, strict=True))
+        return dict(
+            zip(texts, inputs if self.embedder.is_inline else map(remove_name_punctuation, inputs), strict=True)
+        )
 
     def _embed_texts(self, texts: RowTexts, embeddings: NDArray[np.float32]) -> None:
         if texts and self.embeds_texts and self.embedder and self.embedder.is_inline:

@@ -13,7 +13,6 @@ import pyarrow.compute as pc
 import xxhash
 
 from fedrouter.client.string_arrays import convert_strings, join_strings, select_strings
-from fedrouter.client.vocabulary.name_punctuation import remove_name_punctuation
 from fedrouter.embedders.excerpts import restore_name_hashes
 from fedrouter.embedders.word_filter import DEFAULT_ALLOWLIST_PATH, WordFilter, fold_words, split_words
 from fedrouter.embedders.word_hashes import PADDING_SIZE
@@ -186,11 +185,11 @@ class WordList(NamedTuple):
         occurrences, output = lexicon.find_forms(content, sizes), np.empty(len(content) + PADDING_SIZE, np.uint8)
         is_kept = np.append(False, self.word_rows == 0)
         scratch = np.empty(np.diff(occurrences.starts).max(initial=0) + 1, np.uint32)
-        _load_removal_kernel()(
+        size = _load_removal_kernel()(
             content, sizes, *occurrences, lexicon.allowed_words, is_kept, self.word_rows, self.keep_rates,
             batch.find_buckets(), scratch, output,
         )  # fmt: skip
-        return FilteredTexts(output[: remove_name_punctuation(output, sizes)].tobytes(), sizes, occurrences.notes)
+        return FilteredTexts(output[:size].tobytes(), sizes, occurrences.notes)
 
 
 @define_kernel(
@@ -200,8 +199,8 @@ class WordList(NamedTuple):
 def _load_removal_kernel(
     content: bytes, sizes: Array, starts: Array, forms: Array, offsets: Array, notes: Array, allowed_words: Array,
     is_kept: Array, word_rows: Array, keep_rates: Array, buckets: Array, candidates: Array, output: Array,
-) -> None:  # fmt: skip
-    """Write the filtered texts to `output` and their sizes to `sizes`.
+) -> int:  # fmt: skip
+    """Write the filtered texts to `output` and their sizes to `sizes`, and return the total size.
 
     `is_kept` is 1 for each value of `allowed_words` whose word always stays.
     """
@@ -228,3 +227,4 @@ def _load_removal_kernel(
         if notes[text, 0] >= 0 and removed_count < starts[text + 1] - starts[text]:
             position = remove_words(content, text_start, end, candidates, removed_count, output, position)
         sizes[text] = position - first_position
+    return position
