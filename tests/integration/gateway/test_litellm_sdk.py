@@ -646,7 +646,9 @@ def test_error_that_quotes_stream_options_does_not_end_their_use(create_router, 
 
 
 def test_spent_budget_stops_the_fallback_to_another_group(create_router, send_call, runner, upstream, services):
-    send_call(create_router()[0])
+    router, plugin = create_router(model_settings=create_prices(services))
+    send_call(router)
+    plugin.close()  # The store then has its spend.
     router, _ = create_router(monthly_budget=1e-9, fallbacks=[{"auto": ["backup"]}])
     with pytest.raises(litellm.BadRequestError, match="budget_spent"):
         runner.run(router.acompletion(model="auto", messages=MESSAGES))
