@@ -12,6 +12,7 @@ IDs are now compared decoded, because a provider may escape a character of one.
 
 A tester found two regressions in that fix. The ID of a `program` item was tagged, although other items refer to it as `caller_id`, so OpenAI's Agents SDK refused the reply. And any member `id` that ended like the shorter tag lost that end, also in a tool's
 arguments. A program's ID now stays, the arguments are skipped, and a tag is removed only from a value that the decoded history has as a call's ID (`test_call_of_a_program_keeps_the_id_of_its_caller`, `test_tags_leave_a_tools_arguments_alone`).
+That check at first failed a Responses request without `input` (`test_responses_request_needs_no_input`).
 
 **Cost.** A prompt is searched once more. Removing the tags takes 1 µs at 1 KB, 22 µs at 34 KB without any, and 71 µs at 34 KB with 40 (96 µs with the earlier pattern), before the check against the decoded history was added. The plug-in tags nothing, and still relies on the store.
 

@@ -127,6 +127,11 @@ def test_tags_leave_a_tools_arguments_alone(gateway, upstream, services, value):
     assert json.loads(upstream.requests[-1][1])["messages"][1]["content"] == [block]
 
 
+def test_responses_request_needs_no_input(gateway, upstream):
+    assert gateway.http.post("/v1/responses", json={"model": "auto", "prompt": {"id": "pmpt_1"}}).status_code == 200
+    assert "input" not in json.loads(upstream.requests[0][1])
+
+
 def test_call_of_a_program_keeps_the_id_of_its_caller(gateway, upstream, services):
     call = {"type": "function_call", "call_id": "call_function", "caller": {"caller_id": "call_program"}}
     items = [{"type": "program", "call_id": "call_program"}, call]

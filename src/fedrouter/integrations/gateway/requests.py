@@ -151,7 +151,7 @@ def decode_request(api: Api, header_lines: bytes, body: bytes) -> ModelRequest:
         request = _add_prompt(api, header_lines, body_without_prompt, prompt)
     if _FIELD_NAME_BYTES in (content := bytes(prompt)):
         refuse_forwarded_options(request.fields[name])
-    if len(untagged_content := remove_tags(content, request.fields[name])) < len(content):
+    if len(untagged_content := remove_tags(content, request.fields.get(name))) < len(content):
         request.document[name] = msgspec.Raw(untagged_content)
     return request
 
