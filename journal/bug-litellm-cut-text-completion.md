@@ -11,3 +11,8 @@
 **Cost.** A server that ends a text completion with only `[DONE]` now gets an error, as LiteLLM's chat streams do.
 
 **Test.** `test_text_completion_stream_raises_only_if_it_is_cut`.
+
+The check also covers a chat that LiteLLM sends to a text completion deployment.
+
+**Open.** A Messages stream of a group without mapped models can still end without an error, because the plug-in reads only streams that have an attempt. No fix was tried.
+`test_cut_messages_stream_of_a_group_without_mapped_models_raises` is expected to fail.

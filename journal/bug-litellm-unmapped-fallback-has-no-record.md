@@ -11,6 +11,6 @@ The ID starts with that of the request's last decision, so an erasure of that de
 
 A first version took a whole reply's cost from the reply, where LiteLLM has not yet put it. It now asks LiteLLM's calculator.
 
-**Cost.** Such a call waits for one flush. It reserves the estimate of the failed attempt, which is no upper bound. A stream's cost is recorded just after its end, and the estimate stands if the process dies first.
+**Cost.** Such a call waits for one flush. It first reserved the estimate of the failed attempt, and a tester's 40 concurrent calls spent six times the budget. It now reserves its output limit, or 8,192 tokens, at the deployment's prices (`test_fallback_to_another_group_reserves_its_own_price`). A stream's cost is recorded just after its end, and the estimate stands if the process dies first.
 
 **Test.** `test_fallback_to_a_group_without_mapped_models_is_recorded`.

@@ -447,7 +447,11 @@ def _wrap_text_streams() -> None:
 
     @functools.wraps(is_cut_chat)
     def is_cut_stream(stream: Any) -> bool:
-        is_routed_text = (call := current_call.get()) is not None and call.api is COMPLETIONS_API and call.attempts
+        is_routed_text = (
+            (call := current_call.get()) is not None
+            and call.attempts
+            and (call.api is COMPLETIONS_API or stream.custom_llm_provider == "text-completion-openai")
+        )
         return bool(is_cut_chat(stream) or (is_routed_text and _lacks_finish_reason(stream)))
 
     stream_type._should_fail_on_clean_eof = is_cut_stream

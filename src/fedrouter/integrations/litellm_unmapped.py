@@ -1,11 +1,13 @@
 """Records the calls that no decision covers, such as LiteLLM's fallback to a group without mapped models."""
 
 import asyncio
+import contextlib
 import secrets
 import weakref
 from collections.abc import Mapping
 from typing import Any, NamedTuple
 
+import litellm
 from msgspec.structs import replace
 
 from fedrouter.formats.usage import UsageRecord, create_free_record, get_record_decision_id
@@ -14,12 +16,15 @@ from fedrouter.integrations.litellm_calls import schedule_call
 from fedrouter.integrations.routed_request import RoutedRequest
 from fedrouter.integrations.rules.answers import Answer
 from fedrouter.integrations.rules.apis import CHAT_API, RESPONSES_API
+from fedrouter.integrations.rules.request_profile import RequestProfile
 from fedrouter.integrations.text_router import TextRouter
 from fedrouter.integrations.usage.costs import compute_usage, estimate_usage
 from fedrouter.router.options import RouteOptions
 
 # In the details of LiteLLM's log of a call, which its later hooks get.
 _RECORD_ID_KEY = "fedrouter_record_id"
+# Reserved for an answer without a limit.
+_DEFAULT_OUTPUT_TOKENS = 8192
 
 
 class _OpenCall(NamedTuple):
@@ -54,8 +59,9 @@ class UnmappedCalls:
             record_id, int(usage.get_time()), model, options.client or "", options.matter or "", *estimated_usage,
             "answer", *request.caller,
         )  # fmt: skip
-        reservation = await usage.reserve_budget(request.caller, estimate.cost) if is_budgeted else None
-        usage.start_call(estimate, reservation)
+        amount = max(estimate.cost, _compute_max_cost(fields, request.profile))
+        reservation = await usage.reserve_budget(request.caller, amount) if is_budgeted else None
+        usage.start_call(estimate, reservation, amount)
         self._open_calls[record_id] = _OpenCall(estimate, call_type)
         call_log.model_call_details[_RECORD_ID_KEY] = record_id
         # Nothing reports a cancelled call, but LiteLLM then releases this object.
@@ -94,3 +100,14 @@ class UnmappedCalls:
     def _end_call(self, record_id: str, is_billed: bool = True) -> None:
         if self._open_calls.pop(record_id, None) is not None:
             self._owner.usage.end_call(record_id, is_billed, is_sent=True)
+
+
+def _compute_max_cost(fields: Mapping[str, Any], profile: RequestProfile) -> float:
+    """Use the deployment's prices, or else LiteLLM's. Return 0 without any."""
+    prices = fields
+    if fields.get("output_cost_per_token") is None:
+        with contextlib.suppress(Exception):  # LiteLLM raises a plain Exception for an unknown model.
+            prices = litellm.get_model_info(str(fields.get("model")))
+    output_tokens = profile.answer_count * (profile.max_output_tokens or _DEFAULT_OUTPUT_TOKENS)
+    input_price, output_price = (float(prices.get(f"{side}_cost_per_token") or 0) for side in ("input", "output"))
+    return input_price * profile.estimated_tokens + output_price * output_tokens

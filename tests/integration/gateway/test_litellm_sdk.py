@@ -690,6 +690,28 @@ def test_fallback_to_a_group_without_mapped_models_is_recorded(
     assert totals == {"refused": (1, 0), "answer": (1, pytest.approx(0.005))}
 
 
+def test_fallback_to_another_group_reserves_its_own_price(create_router, runner, upstream, services, monkeypatch):
+    async def record_amount(recorder, caller, amount, *arguments, reserve_budget=UsageRecorder.reserve_budget):
+        amounts.append(amount)
+        return await reserve_budget(recorder, caller, amount, *arguments)
+
+    prices = {"input_cost_per_token": 0, "output_cost_per_token": 0.001, "litellm_provider": "openai", "mode": "chat"}
+    monkeypatch.setitem(litellm.model_cost, "openai/backup", prices)
+    monkeypatch.setattr(UsageRecorder, "reserve_budget", record_amount)
+    upstream.handlers, amounts = dict.fromkeys(services.models, reply_with_error(500)), []
+    router, _ = create_router(num_retries=0, fallbacks=[{"auto": ["backup"]}])
+    runner.run(router.acompletion(model="auto", messages=MESSAGES, max_tokens=1000))
+    assert amounts[-1] == pytest.approx(1.0)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the plug-in does not read an unmapped stream")
+def test_cut_messages_stream_of_a_group_without_mapped_models_raises(create_router, send_call, upstream, services):
+    upstream.handlers = dict.fromkeys(services.models, reply_with_error(500))
+    upstream.handlers["backup"] = reply_with_events(*create_messages_answer("backup")[1][:4])
+    router, _ = create_router(provider="anthropic", num_retries=0, fallbacks=[{"auto": ["backup"]}])
+    send_call(router, "aanthropic_messages", Exception, stream=True)
+
+
 def test_calls_that_are_cancelled_after_they_stall_are_failures(create_router, runner, upstream, services, monkeypatch):
     async def cancel_call():
         task, request_count = asyncio.create_task(router.acompletion("auto", MESSAGES)), len(upstream.requests)
@@ -927,17 +949,18 @@ def test_stream_that_ends_inside_its_content_raises(create_router, send_call, up
     assert send_call(create_router(provider=provider)[0], method, Exception, stream=True)[2].is_estimate
 
 
-@pytest.mark.parametrize("provider", ["openai", "hosted_vllm"])
+@pytest.mark.parametrize("provider", ["openai", "hosted_vllm", "text-completion-openai"])
 def test_text_completion_stream_raises_only_if_it_is_cut(create_router, send_call, upstream, services, provider):
     def encode_text(text, finish_reason=None):
         choice = {"index": 0, "text": text, "finish_reason": finish_reason}
         return encode_chunk("mock", object="text_completion", choices=[choice])
 
     router, model = create_router(provider=provider)[0], services.models[0]
+    method, keywords = ("acompletion", {}) if "text" in provider else ("atext_completion", {"prompt": "Draft"})
     upstream.handlers[model] = reply_with_events(encode_text("one"), encode_text(" two", "stop"), DONE_EVENT)
-    assert send_call(router, "atext_completion", prompt="Draft", stream=True)[1].model == model
+    assert send_call(router, method, stream=True, **keywords)[1].model == model
     upstream.handlers[model] = reply_with_events(encode_text("one"), encode_text(" two"))
-    assert send_call(router, "atext_completion", Exception, prompt="Draft", stream=True)[2].is_estimate
+    assert send_call(router, method, Exception, stream=True, **keywords)[2].is_estimate
 
 
 @pytest.mark.parametrize("is_stream", [False, True])
