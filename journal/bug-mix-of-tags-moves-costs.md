@@ -28,6 +28,7 @@ The client also merges cells, but only of one tag. Its uploads are unchanged, be
 **Open.** In the third history, a request without a tag still costs 0.09 of the truth on that model, as it would if nobody used tags. After feedback, its untried tags are at 0.46 to 0.94.
 Moving the correction from the tags' scores to the other terms would fix one table. The next fit would then see the first logs, which have no offsets, at a tenth of the routed rows' level, so we did not build that.
 More Gauss-Newton steps, a higher limit on a cell's ratio and no prediction of tags from the embedding each left the untried tags under 0.5.
+If the tasks' answers differ 600-fold, the shortest is 7 times too expensive on the other models, as it was before.
 
 **Tests.** `test_model_that_is_routed_long_and_short_tasks_keeps_its_cost`, `test_model_that_was_tried_on_one_task_has_its_cost_there_and_moves_no_other_cost`.
 Expected to fail: `test_model_that_was_tried_on_one_task_has_the_cost_of_other_requests`.
