@@ -9,7 +9,14 @@ from fedrouter.errors import InvalidInputError, check_type
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN
 from fedrouter.numerics.arrays import Array
 from fedrouter.policy.table.blend import Blend, RowDetails, apply_costs
-from fedrouter.policy.table.blend.posterior import Grades, compute_prior, fit_posterior, shift_quality
+from fedrouter.policy.table.blend.posterior import (
+    CRITICAL_SCORE,
+    Grades,
+    Posterior,
+    compute_prior,
+    fit_posterior,
+    shift_quality,
+)
 from fedrouter.policy.table.blend.traffic import Traffic, compute_grade_values, estimate_sample
 from fedrouter.policy.table.blend.uncertainty import TRUSTED_ROW_COUNT
 from fedrouter.policy.table.reference import compute_estimates
@@ -72,6 +79,9 @@ class CalibrationPlanner:
         quality = shift_quality(estimates.quality.astype(np.float64), posterior.means).astype(np.float32)
         estimates = estimates._replace(quality=quality, margins=margins.astype(np.float32))
         traffic = Traffic.from_estimates(estimates, self._cost_weight)
+        # Once the best model is clear, all values are tails of a density, in which a hopeless model can lead.
+        if (is_contender := is_allowed & _find_contenders(posterior, traffic)).any():
+            is_allowed = is_contender
         noise_variances = traffic.compute_noise_variances(posterior) / _GROUP_SIZE
         costs = np.maximum(estimates.cost.mean(axis=0) / budget_per_grade, 1)
         choices: list[str] = []
@@ -107,3 +117,10 @@ class CalibrationPlanner:
         if not (np.isfinite(rows).all() and rows.any(axis=1).all()):
             raise InvalidInputError("embeddings has a row that is zero or not finite", "invalid_embedding")
         return rows
+
+
+def _find_contenders(posterior: Posterior, traffic: Traffic) -> Array:
+    """Return which models [M] win some query if their preference is higher by CRITICAL_SCORE deviations."""
+    deviations = np.sqrt(np.maximum(posterior.covariance.diagonal(), _MIN_PRIOR_VARIANCE))
+    gains = shift_quality(traffic.quality, CRITICAL_SCORE * deviations) - traffic.quality
+    return np.asarray((traffic.bounds + gains >= traffic.bounds.max(axis=2, keepdims=True)).any(axis=(0, 1)))
