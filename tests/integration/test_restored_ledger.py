@@ -10,6 +10,7 @@ import pytest
 
 from fedrouter.client.erasure.reset import reset_ledger
 from fedrouter.client.ledger.checkpoint import Checkpoint, get_checkpoint_path, load_checkpoint
+from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.upload.participant import join_rounds
 from fedrouter.client.uploader import upload_log
 from fedrouter.coordinator.backup import back_up_coordinator
@@ -42,8 +43,8 @@ def firm(tmp_path):
     get_checkpoint_path(credentials).unlink(missing_ok=True)
 
 
-def confirm_ledger(directory, name, expected_status):
-    options = "--credentials", directory / "firm.json", "--state-directory", directory / name
+def confirm_ledger(directory, name, *options, expected_status):
+    options += "--credentials", directory / "firm.json", "--state-directory", directory / name
     run_command("client", "confirm-ledger", *options, expected_status=expected_status)
 
 
@@ -61,6 +62,27 @@ def test_ledger_needs_a_confirmation_after_a_reboot(firm, tmp_path):
             upload_log(ROWS, firm, tmp_path / name)
     confirm_ledger(tmp_path, "state", expected_status=0)
     assert upload_log(ROWS, firm, tmp_path / "state").was_sent
+
+
+@pytest.mark.replicated
+def test_ledger_in_a_firm_store_needs_a_confirmation_on_a_machine_with_an_earlier_upload(
+    firm, tmp_path, postgres_database_url
+):
+    """The store gets the ledger of `old-state`, as from a backup."""
+    upload, path = partial(upload_log, ROWS, firm, store_url=postgres_database_url), get_checkpoint_path(firm)
+    latest_checkpoint = load_checkpoint(path)
+    release = LedgerStore(tmp_path / "old-state").load_header().releases[-1]
+    Checkpoint(release.sequence, release.ledger_digest).save(path)
+    with pytest.raises(LedgerError, match="confirm-ledger"):
+        upload(tmp_path / "old-state")
+    latest_checkpoint.save(path)
+    confirm_ledger(tmp_path, "old-state", f"--store-url={postgres_database_url}", expected_status=1)
+    assert not path.with_suffix(".confirmed").exists()
+    confirm_ledger(tmp_path, "state", f"--store-url={postgres_database_url}", expected_status=0)
+    assert upload(tmp_path / "state").was_sent
+    assert not path.with_suffix(".confirmed").exists()
+    upload(tmp_path / "old-state")
+    assert LedgerStore(tmp_path / "old-state").load_header().sequence == 3
 
 
 @pytest.mark.parametrize("is_rebooted", [False, True])

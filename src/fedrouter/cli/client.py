@@ -281,7 +281,7 @@ def confirm_release_ledger(
     store_url: StoreUrlOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """After a restore of the coordinator, state that the state directory was neither restored nor lost."""
+    """After a restore of the coordinator, state that the ledger has the firm's last upload."""
     from fedrouter.client.upload.session import open_session
     from fedrouter.http.transport import CoordinatorConnection
 

@@ -4,6 +4,8 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from fedrouter.client.grade_copy import update_grade_copy
 from fedrouter.client.ledger.checkpoint import Checkpoint, get_checkpoint_path, load_checkpoint
 from fedrouter.client.ledger.state import LedgerHeader, Release
@@ -114,6 +116,10 @@ class LedgerSession:
         self.status = fetch_status(connection)
         self._checkpoint_path = get_checkpoint_path(connection.credentials)
         self._checkpoint = load_checkpoint(self._checkpoint_path)
+        # It exists from `confirm_ledger` until the coordinator's record is current again.
+        self._confirmation_path = self._checkpoint_path.with_suffix(".confirmed")
+        if not self.status.is_ledger_restored:
+            self._confirmation_path.unlink(missing_ok=True)
 
     @property
     def last_known_sequence(self) -> int:
@@ -121,11 +127,16 @@ class LedgerSession:
 
     def check_ledger(self, header: LedgerHeader) -> None:
         """Refuse a missing or old ledger, which would release some queries a second time in other groups."""
-        recorded = Checkpoint(self.status.ledger_sequence, self.status.ledger_digest)
-        self._require_checkpoint(header, recorded, "the coordinator has")
-        if self._checkpoint is not None:
-            self._require_checkpoint(header, self._checkpoint, "this machine has seen")
-        elif self.status.is_ledger_restored:
+        recorded = self._require_checkpoints(header)
+        if self.status.is_ledger_restored and self.store.is_shared and not self._confirmation_path.exists():
+            raise LedgerError(
+                "the coordinator was restored, and any machine with the firm store may have made the last upload, so "
+                "the store's ledger cannot be verified. Run `fedrouter client confirm-ledger` if the firm store was "
+                "not restored, or if this state directory is intact and made the last upload; otherwise "
+                f"{RESET_ADVICE}",
+                "ledger_unconfirmed",
+            )
+        if self.status.is_ledger_restored and self._checkpoint is None:
             raise LedgerError(
                 "the coordinator was restored and this machine has no record of its last upload, so the ledger in "
                 f"state_directory={str(self.store.directory)!r} cannot be verified. If that directory was neither "
@@ -138,8 +149,19 @@ class LedgerSession:
     def confirm_ledger(self, header: LedgerHeader) -> None:
         """Accept the firm's statement that the ledger is current, unless a record contradicts it."""
         self._checkpoint = self._checkpoint or Checkpoint(0, "")
+        self._require_checkpoints(header)
+        if self.status.is_ledger_restored and self.store.is_shared:
+            write_file_atomically(self._confirmation_path, b"")
         self.check_ledger(header)
         self._save_checkpoint(self._checkpoint)
+
+    def _require_checkpoints(self, header: LedgerHeader) -> Checkpoint:
+        """Return the coordinator's."""
+        recorded = Checkpoint(self.status.ledger_sequence, self.status.ledger_digest)
+        self._require_checkpoint(header, recorded, "the coordinator has")
+        if self._checkpoint is not None:
+            self._require_checkpoint(header, self._checkpoint, "this machine has seen")
+        return recorded
 
     def _require_checkpoint(self, header: LedgerHeader, checkpoint: Checkpoint, holder: str) -> None:
         if not checkpoint.is_in_ledger(header):
@@ -172,6 +194,9 @@ class LedgerSession:
             self.check_ledger(header)
             raise RetryLaterError(f"the coordinator's record changed during this run: {error}", error.code) from error
         self._save_checkpoint(Checkpoint(request.new_sequence, request.ledger_digest))
+        if request.new_sequence != request.expected_sequence:
+            self.status = replace(self.status, is_ledger_restored=False)
+            self._confirmation_path.unlink(missing_ok=True)
 
     def find_latest_receipt(self, header: LedgerHeader) -> Receipt | None:
         for release in reversed(header.releases):
