@@ -71,6 +71,13 @@ def report_silent_nodes(confirmation: controls.Confirmation) -> dict[str, object
     return {"silent_nodes": names}
 
 
+def list_silent_nodes(store: FirmStore) -> list[str]:
+    """Wait until each node has polled `store`, and warn of those that have not."""
+    confirmation = controls.wait_for_nodes(store, "controls_revision", _CONFIRMATION_TIMEOUT_SECONDS)
+    report_silent_nodes(confirmation)
+    return confirmation.silent_nodes
+
+
 def _add_node_blocks(models: Sequence[str], data_directory: Path) -> dict[str, object]:
     judge_path = get_judge_model_path(data_directory)
     judge_models = {judge_path.read_text("utf-8", errors="replace")} if judge_path.exists() else set()
@@ -87,5 +94,4 @@ def _change_firm_blocks(
     store: FirmStore, added_models: Sequence[str], removed_models: Sequence[str]
 ) -> dict[str, object]:
     blocks = store.run(controls.change_firm_blocks, added_models, removed_models)
-    confirmation = controls.wait_for_nodes(store, "controls_revision", _CONFIRMATION_TIMEOUT_SECONDS)
-    return {"blocked_models": sorted(get_blocked_models(blocks)), **report_silent_nodes(confirmation)}
+    return {"blocked_models": sorted(get_blocked_models(blocks)), "silent_nodes": list_silent_nodes(store)}

@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING, Annotated, Any
 import typer
 
 from fedrouter.cli.output import JsonOption, StoreUrlOption, format_value, print_result
-from fedrouter.errors import InvalidInputError
+from fedrouter.errors import InvalidInputError, RetryLaterError
 from fedrouter.formats.identifiers import canonicalize_label
 
 if TYPE_CHECKING:
@@ -137,8 +137,13 @@ def revoke_keys(
     store_url: StoreUrlOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Revoke keys for good. Their requests in progress finish."""
+    """Revoke keys for good. Their requests in progress finish. Exit with 75 if a node cannot reach the firm store."""
+    from fedrouter.cli.firm_blocks import list_silent_nodes
+
     _change_keys(store_url, data_directory, key_ids, users, {"is_revoked": True}, as_json)
+    with _open_store(store_url, data_directory) as store:
+        if store.is_shared and list_silent_nodes(store):  # They may still accept these keys.
+            raise typer.Exit(RetryLaterError.exit_status)
 
 
 def _open_store(store_url: str | None, data_directory: Path | None, may_create: bool = False) -> "FirmStore":

@@ -49,7 +49,8 @@ class Operations:
         description = f"{arguments} exited {result.returncode}: {result.stderr[-1500:]}"
         # Until the nodes have returned a key or a block, a command cannot tell it from a mistyped one.
         is_refilling = self.is_store_restored and any(text in result.stderr for text in _REFILL_ERRORS)
-        if result.returncode == _RETRY_EXIT_STATUS and '"silent_nodes"' in result.stdout:
+        has_silent_node = '"silent_nodes"' in result.stdout or ("revoke" in arguments and "cut off" in result.stderr)
+        if result.returncode == _RETRY_EXIT_STATUS and has_silent_node:
             return json.loads(result.stdout)  # The checker holds all other nodes to this change.
         if result.returncode == _RETRY_EXIT_STATUS or is_refilling:
             raise RetryLaterError(description)

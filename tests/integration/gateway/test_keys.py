@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import re
 import shutil
 import threading
 import time
@@ -405,6 +406,17 @@ def test_revocation_survives_an_old_disk_while_the_store_is_down(
     with stop_database(postgres_server, postgres_database_url), start_shared_gateway("a", is_ready=False) as gateway:
         wait_until(lambda: "usage_failed" in gateway.http.get("/readyz").text)  # It has its table.
         assert [get_key_status(gateway, key) for key in keys] == [401, 200]
+
+
+@pytest.mark.replicated
+def test_revocation_exits_75_until_a_silent_gateway_is_retired(start_shared_gateway):
+    with start_shared_gateway("a") as gateway:
+        add_key(gateway, "--user=ann")
+    result = run_command("gateway", "key", "revoke", "--user=ann", gateway.store_option, "--json", expected_status=75)
+    assert json.loads(result.stdout)[0]["is_revoked"]
+    (name,) = re.findall(r"nodes=\['(.+)'\] are stopped or cut off", result.stderr)
+    run_command("router", "retire", name, gateway.store_option)
+    run_key_command(gateway, "revoke", "--user=ann")
 
 
 @pytest.mark.replicated
