@@ -5,6 +5,7 @@ from typing import NamedTuple
 from sqlalchemy import BigInteger, Column, Connection, LargeBinary, Table, Text, delete, insert, select
 
 from fedrouter.firm_store import erasures
+from fedrouter.firm_store.files import TRANSFER_TIMEOUT_SECONDS
 from fedrouter.firm_store.topic import LONG_TIMEOUT_SECONDS, Topic, disable_compression, get_store_time_ms
 
 TOPIC = Topic("blend", dependencies=(erasures.TOPIC,))
@@ -32,11 +33,17 @@ def get_blend_version(connection: Connection) -> BlendVersion:
     return BlendVersion(*connection.execute(select(_blend.c.digest, _blend.c.revision)).first() or ())
 
 
+@TOPIC.procedure("read", TRANSFER_TIMEOUT_SECONDS)
+def download_blend(connection: Connection) -> tuple[BlendVersion, bytes]:
+    """This takes no lock, so that a node with a slow link delays no other."""
+    row = connection.execute(select(_blend)).first()
+    return (BlendVersion(), b"") if row is None else (BlendVersion(row.digest, row.revision), row.content)
+
+
 @TOPIC.procedure("exclusive", LONG_TIMEOUT_SECONDS)
 def load_blend(connection: Connection) -> tuple[BlendVersion, bytes]:
     """The lock waits for a writer that has not seen the latest erasure."""
-    row = connection.execute(select(_blend)).first()
-    return (BlendVersion(), b"") if row is None else (BlendVersion(row.digest, row.revision), row.content)
+    return download_blend(connection)
 
 
 @TOPIC.procedure("exclusive", LONG_TIMEOUT_SECONDS)

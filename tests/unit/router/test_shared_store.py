@@ -11,14 +11,16 @@ import threading
 import time
 
 import pytest
+import sqlalchemy
 
 from fedrouter.cluster.processes import send_signal
 from fedrouter.cluster.store.postmaster import find_server_processes
 from fedrouter.firm_store import audit, transaction_size
 from fedrouter.firm_store.blend import get_blend_version
-from fedrouter.firm_store.controls import wait_for_nodes
+from fedrouter.firm_store.controls import change_firm_blocks, wait_for_nodes
 from fedrouter.firm_store.core import StoreUnavailableError
 from fedrouter.formats.erasure_log import ErasureEntry, create_erasure_entry
+from fedrouter.policy.table.blend.rows import create_empty_blend
 from fedrouter.router.audit.replay import replay_log
 from fedrouter.router.erasure.blends import BlendStore
 from fedrouter.router.settings import NodeSettings
@@ -93,6 +95,29 @@ def test_erasure_during_the_download_of_a_blend_leaves_the_download_intact(
         BlendExchange(settings).exchange_blend(store.run(get_blend_version))
     eraser.join()
     assert settings.get_blend_path().read_bytes() == blend.to_bytes()
+
+
+def test_download_of_a_blend_delays_neither_a_block_nor_the_next_blend(publisher, open_router, postgres_database_url):
+    def receive_slowly(connection, cursor, statement, *_):
+        if "blend.content" in statement and threading.current_thread() is not threading.main_thread():
+            start_event.set()
+            while not end_event.wait(0.2):
+                cursor.connection.execute("SELECT 1")  # The server ends an idle session.
+
+    table, start_event, end_event = publisher.publish_table(1), threading.Event(), threading.Event()
+    router, query = open_router(store_url=postgres_database_url, exploration_rate=0), create_embeddings(1)[0]
+    model, blend = router.route(query).model, create_blend(table)
+    sqlalchemy.event.listen(sqlalchemy.Engine, "after_cursor_execute", receive_slowly)
+    try:
+        publish_blend(router.store, create_empty_blend(blend.header.embedding_space))
+        assert start_event.wait(60)
+        router.store.run(change_firm_blocks, [model], ())
+        wait_until(lambda: router.route(query).model != model, 15)
+        publish_blend(router.store, blend)
+    finally:
+        end_event.set()
+        sqlalchemy.event.remove(sqlalchemy.Engine, "after_cursor_execute", receive_slowly)
+    wait_until(lambda: router.table.blend_digest == blend.digest)
 
 
 def test_paused_store_stops_neither_decisions_nor_a_restart(publisher, open_router, postgres_server):

@@ -119,7 +119,7 @@ class BlendExchange:
 
     def _try_download(self, signature: str | None) -> bool:
         """Return False if the file no longer has `signature`, because it may then hold a later blend."""
-        version, content = self._store.run(blend_topic.load_blend)
+        version, content = self._store.run(blend_topic.download_blend)
         # An erasure would otherwise delete the partial file, or write the earlier blend back over this one.
         with lock_directory((path := self._path.resolve()).parent):
             if get_file_signature(path) != signature:

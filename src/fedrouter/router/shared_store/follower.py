@@ -57,7 +57,10 @@ class StoreFollower:
         self._settings, self._store, self._words = settings, settings.store, words
         self._stop_mutex = threading.Lock()
         self._block_list, self._erasures = BlockList(settings), ErasureCopies(settings)
-        self._blend = BlendExchange(settings)
+        self._blend, self._blend_event = BlendExchange(settings), threading.Event()
+        # The last state whose erasures the node has taken, and the revision of the last one whose blend it has.
+        self._blend_state: controls.FirmState | None = None
+        self._blend_revision: int | None = None
         self._stop_event, self._upload_event = threading.Event(), threading.Event()
         self._supervisor = StepSupervisor(_logger, "firm store sync failed", self._count_failure, logging.WARNING)
         self._marker_paths = settings.data_directory / SHARED_MARKER_NAME, get_marker_copy_path(settings)
@@ -75,6 +78,7 @@ class StoreFollower:
         self.loops: dict[str, Callable[[], None]] = {
             "store-poll": self._poll_repeatedly,
             "store-audit": lambda: self._repeat(self._upload_audit, _UPLOAD_INTERVAL_SECONDS, self._upload_event),
+            "store-blend": lambda: self._repeat(self._exchange_blend, _POLL_INTERVAL_SECONDS, self._blend_event),
             "store-grades": lambda: self._repeat(grade_sharing.share_keys_and_files, _KEY_INTERVAL_SECONDS),
             "store-resend": lambda: self._repeat(self._send_missing_rows, _RESEND_INTERVAL_SECONDS),
             "store-erasures": lambda: self._repeat(self._finish_erasures, _ERASURE_INTERVAL_SECONDS),
@@ -105,6 +109,7 @@ class StoreFollower:
         with self._stop_mutex:
             self._stop_event.set()
         self._upload_event.set()
+        self._blend_event.set()
         self._first_poll_event.set()
 
     def record_table(self, table: RoutingTable) -> None:
@@ -168,14 +173,16 @@ class StoreFollower:
             has_erasures = True
             with contextlib.suppress(OSError):
                 self._erasures.renew_lease(start_time)
-        has_blend = self._supervisor.try_step(self._exchange_blend)
-        if not self._has_controls:
+        if not self._has_controls:  # The node's first answer needs the blend.
+            self._supervisor.try_step(functools.partial(self._exchange_blend_of, state), "exchange_blend")
             self._grade_sharing.fetch_key()
+        self._blend_state = state
+        self._blend_event.set()
         self._has_controls, report.controls_revision = True, state.revision
         if (
             report.erasure_revision != state.revision
             and has_erasures
-            and has_blend
+            and self._blend_revision == state.revision
             and not has_incomplete_entries(self._settings.data_directory)
             # The node may have found further decisions of an entry, which the store needs first.
             and get_file_signature(self._erasures.log.path) == log_signature
@@ -199,8 +206,12 @@ class StoreFollower:
         self._block_list.add_blocks(blocks)
 
     def _exchange_blend(self) -> None:
-        assert self._state is not None
-        self._blend.exchange_blend(self._state.blend_version)
+        if self._blend_state is not None:
+            self._exchange_blend_of(self._blend_state)
+
+    def _exchange_blend_of(self, state: controls.FirmState) -> None:
+        self._blend.exchange_blend(state.blend_version)
+        self._blend_revision = state.revision
 
     def _upload_audit(self) -> None:
         assert self._state is not None
