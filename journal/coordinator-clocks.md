@@ -49,9 +49,10 @@ Every node already sends its time with each poll, at least once a minute, so the
 | The uploading clients' times | A round can be a day long, and there are none between rounds |
 | Keep the times in each worker's memory | The worker that seals, or gets the command, may have seen no poll |
 | The latest of all nodes' times | One fast clock among 400 would date every seal in the future |
-| **More than half of the nodes that polled in the last two minutes** | Chosen |
+| More than half of the nodes that polled in the last two minutes | [One firm's nodes outvoted all other members](bug-node-clocks-block-price-cut.md) |
+| **More than half of the members with such nodes, each by most of its own** | Chosen |
 
 A poll counts only if it is recent by both the wall clock and the uptime. The wall clock drops polls from before a downtime or a step forward, and the uptime drops those from before a step back.
-The nodes never date a price; they only refuse one. They move a seal only forward, which is the safe side: a backdated price then needs `--confirm`.
+The nodes never date a price; they only refuse one, and `--confirm` overrules that. They move a seal only forward, which is the safe side: a backdated price then needs `--confirm`.
 
 With no polling node, a wrong clock and a right one give the coordinator the same bytes. The two tests had no node while they were expected to fail, and now have some.

@@ -137,9 +137,9 @@ def test_price_is_not_misdated_by_one_machine_that_started_with_a_wrong_clock(
         assert admin.set_model_price("a", 0.5, start_ms).models[0].price_changes[-1].effective_time_ms == start_ms
 
 
-def record_node_clocks(driver, *offsets_ms):
+def record_node_clocks(driver, *offsets_ms, member="x"):
     polls = [
-        nodes.NodePoll("x", "node", str(index), "digest", None, driver.now_ms, node_time_ms=driver.now_ms + offset_ms)
+        nodes.NodePoll(member, "", str(index), "digest", None, driver.now_ms, node_time_ms=driver.now_ms + offset_ms)
         for index, offset_ms in enumerate(offsets_ms)
     ]
     driver.run(nodes.record_polls, polls)
@@ -164,6 +164,24 @@ def test_wrong_clocks_of_at_most_half_of_the_nodes_change_no_seal_or_price(drive
     record_node_clocks(driver, *offsets_ms)
     assert driver.get_round(driver.publish_round().round_id).sealed_ms == driver.now_ms
     change = driver.run(price_review.set_price, api.NewPrice("a", 0.5)).models[0].price_changes[-1]
+    assert change.effective_time_ms == driver.now_ms
+
+
+def test_wrong_clocks_of_one_members_many_nodes_change_no_seal_or_price(driver):
+    driver.add_firms(x=100)
+    record_node_clocks(driver, *[2 * DAY_MS] * 5)
+    record_node_clocks(driver, 0, member="y")
+    assert driver.get_round(driver.publish_round().round_id).sealed_ms == driver.now_ms
+    assert driver.run(price_review.set_price, api.NewPrice("a", 0.5)).models[0].price_factor == 0.5
+
+
+def test_operator_overrules_the_clock_of_the_only_node(driver):
+    driver.add_firms(x=100)
+    record_node_clocks(driver, 2 * DAY_MS)
+    driver.publish_round()
+    with pytest.raises(ConflictError, match=r"most routing nodes.*--confirm"):
+        driver.run(price_review.set_price, api.NewPrice("a", 0.5))
+    change = driver.run(price_review.set_price, api.NewPrice("a", 0.5, confirm=True)).models[0].price_changes[-1]
     assert change.effective_time_ms == driver.now_ms
 
 

@@ -368,7 +368,7 @@ def _change_price(transaction: Transaction, model: ModelSpec, request: NewPrice)
         now_ms = transaction.now_ms + max(0, transaction.clock_offsets.operator_ms)
     else:
         if change_price(model, request, transaction.now_ms).price_changes != model.price_changes:
-            confirm_time(transaction)
+            confirm_time(transaction, request.confirm)
         now_ms = transaction.now_ms
     (new_model,) = parse_model_pool([change_price(model, request, now_ms)])
     return new_model
