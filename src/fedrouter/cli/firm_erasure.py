@@ -20,6 +20,7 @@ from fedrouter.client.erasure.erase import (
     ErasureReport,
     Identifiers,
     UnannouncedErasureError,
+    embed_log_texts,
     erase_rows,
     find_unmatched_identifiers,
     list_text_entries,
@@ -245,7 +246,9 @@ class FirmErasure:
         signatures: RecordSignatures,
     ) -> tuple[ErasureReport, CopyReport]:  # fmt: skip
         ledger = self._load_ledger()
-        queries = ErasedQueries(ledger, ErasedSet([ErasureEntry(identifiers=entry.identifiers)]))
+        named_entry, spec = ErasureEntry(identifiers=entry.identifiers), ledger.header.embedder
+        embed_texts = functools.partial(embed_log_texts, self.state_directory, named_entry, spec, self.credentials)
+        queries = ErasedQueries(ledger, ErasedSet([named_entry]), embed_texts)
         has_match = find_unmatched_identifiers(ledger, identifiers) != find_unmatched_identifiers(Ledger(), identifiers)
         has_match |= bool(signatures.list_spaces())
         queries.add_signatures(signatures)

@@ -1,6 +1,6 @@
 """Erasure on request, which only ever removes evidence from later uploads."""
 
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, nullcontext, suppress
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -30,6 +30,7 @@ from fedrouter.client.upload.replay import list_lost_releases
 from fedrouter.client.upload.session import LedgerSession
 from fedrouter.errors import FedRouterError, InvalidInputError, LedgerError, RetryLaterError
 from fedrouter.formats.credentials import Credentials
+from fedrouter.formats.embedder import EmbedderSpec
 from fedrouter.formats.erasure_log import ErasureEntry, ErasureLog, create_erasure_entry
 from fedrouter.formats.files import PathLike
 from fedrouter.formats.identifiers import Identifier, IdentifierKind, parse_identifier
@@ -166,6 +167,18 @@ def erase_rows(
 def record_log_texts(store: LedgerStore) -> None:
     """Add an entry with the texts that the log has of the erasures since the last call. Call this with the lock."""
     store.erasure_log.finish_entries([_open_log_texts(store)])
+
+
+def embed_log_texts(
+    state_directory: Path | None, entry: ErasureEntry, spec: EmbedderSpec | None, credentials: Credentials | None
+) -> Iterator[Array]:
+    """Yield `embed_erased_texts`, if the ledger has the `spec` of an embedder that runs in this process."""
+    if state_directory and spec:
+        from fedrouter.client.erasure.log_texts import embed_erased_texts
+
+        with _open_connection(credentials) as connection:
+            fetch_file = connection.fetch_file if connection else None
+            yield from embed_erased_texts(LedgerStore(state_directory), entry, spec, fetch_file)
 
 
 def _open_log_texts(store: LedgerStore, has_texts: bool = False) -> "LogTexts":

@@ -1,7 +1,7 @@
 """Recognizes erased queries in files that hold embeddings but no identifiers, such as an audit log."""
 
 import tempfile
-from collections.abc import Sequence
+from collections.abc import Callable, Iterable, Sequence
 from itertools import compress
 
 import numpy as np
@@ -13,6 +13,7 @@ from fedrouter.client.identity.signature_search import compute_distance
 from fedrouter.client.ledger.retirement import find_erased_queries
 from fedrouter.client.ledger.state import SIGNATURE_WORD_COUNT, Ledger
 from fedrouter.embedders.text_digest import compute_text_digest
+from fedrouter.formats.caching import cached_property
 from fedrouter.formats.erasure_log import ErasedSet, ErasureEntry
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.compilation import njit
@@ -80,9 +81,15 @@ def _map_copy(values: Array) -> Array:
 
 
 class ErasedQueries:
-    """The queries that `ledger` knows under an identifier of `erased_set`."""
+    """The queries that `ledger` knows under an identifier of `erased_set`.
 
-    def __init__(self, ledger: Ledger, erased_set: ErasedSet) -> None:
+    `embed_texts` yields their vectors without the firm's word list. It is called only for a record without a digest.
+    """
+
+    def __init__(
+        self, ledger: Ledger, erased_set: ErasedSet, embed_texts: Callable[[], Iterable[Array]] = tuple
+    ) -> None:
+        self._embed_texts = embed_texts
         # A node's files outlive a change of the embedder.
         queries = find_erased_queries(ledger, erased_set)
         self._ledger, self._spaces = ledger, list_signatures(ledger, queries)
@@ -102,7 +109,18 @@ class ErasedQueries:
 
     def match_records(self, embeddings: NDArray[np.float32], text_digests: NDArray[np.uint64]) -> NDArray[np.bool_]:
         """Return whether each record of a node is an erased query. A node's vector lacks the firm's word list."""
-        return self._match_digests(text_digests) | self.match_embeddings(embeddings)
+        is_match = self._match_digests(text_digests) | self.match_embeddings(embeddings)
+        if len(rows := np.flatnonzero(~is_match & (text_digests == 0) & embeddings.any(axis=1))):
+            is_match[rows] = self._unfiltered_queries.match_embeddings(embeddings[rows])
+        return is_match
+
+    @cached_property
+    def _unfiltered_queries(self) -> "ErasedQueries":
+        queries, signatures = ErasedQueries(Ledger(), ErasedSet()), RecordSignatures(self._ledger)
+        for embeddings in self._embed_texts():
+            signatures.add_embeddings(embeddings)
+        queries.add_signatures(signatures)
+        return queries
 
     def _match_digests(self, digests: NDArray[np.uint64]) -> NDArray[np.bool_]:
         return np.fromiter(

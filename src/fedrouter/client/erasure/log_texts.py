@@ -1,7 +1,7 @@
-"""Finds the erased texts in rows that no upload has read, so that the judge knows them at once."""
+"""Reads the erased texts from the log: for the judge, those that no upload has read, and for nodes, their vectors."""
 
 import logging
-from functools import partial
+from collections.abc import Callable, Iterable, Iterator
 
 import msgspec
 import numpy as np
@@ -14,11 +14,14 @@ from fedrouter.client.logs.config import LogConfig, load_log_config
 from fedrouter.client.logs.rows import RowConverter, create_field_request
 from fedrouter.client.logs.scalars import hash_query_ids
 from fedrouter.client.logs.source import open_log
-from fedrouter.client.logs.texts import extract_texts, read_recorded_digests
+from fedrouter.client.logs.texts import RowTexts, extract_texts, read_recorded_digests
 from fedrouter.client.vocabulary.log_words import create_word_request
+from fedrouter.embedders import load_embedder
 from fedrouter.embedders.messages import extract_query_text, extract_question_text
+from fedrouter.embedders.model_files import FileFetcher
 from fedrouter.embedders.text_digest import apply_digest_key
 from fedrouter.errors import FedRouterError, NotFoundError
+from fedrouter.formats.embedder import EmbedderSpec
 from fedrouter.formats.erasure_log import ErasedSet, ErasureEntry, StoreMatches
 from fedrouter.formats.packed_sets import DigestSet, merge_digests
 from fedrouter.numerics.arrays import Array
@@ -63,17 +66,44 @@ class LogTexts:
         return self._keyed_digests
 
     def _read_digests(self, entry: ErasureEntry, has_pinned_embedder: bool) -> DigestSet:
-        if (location := load_log_location(self._store)) is None and (has_pinned_embedder or self._has_texts):
+        def compute_digests(texts: RowTexts, batch: RawBatch) -> Array:
+            return texts.compute_digests(read_recorded_digests(batch))
+
+        if load_log_location(self._store) is None and (has_pinned_embedder or self._has_texts):
             raise NotFoundError("no upload from this state directory has recorded where the log is")
-        if location is None or not location.paths:
-            return DigestSet()
-        config = load_log_config(location.log_config) if location.log_config else LogConfig()
-        if not (has_pinned_embedder or config.embedder):
-            return DigestSet()
-        # Without an embedder, this needs neither its files nor its key.
-        log = open_log(location.paths, replace(config, embedder=None, feedback_paths=()), erased_set=ErasedSet([entry]))
-        convert = partial(_hash_erased_texts, has_pinned_embedder=config.embedder is None)
-        return merge_digests(*log.map_main_batches(_create_request, convert))
+        return merge_digests(*_map_erased_texts(self._store, entry, has_pinned_embedder, compute_digests))
+
+
+def embed_erased_texts(
+    store: LedgerStore, entry: ErasureEntry, spec: EmbedderSpec, fetch_file: FileFetcher | None
+) -> Iterator[Array]:
+    """Yield the vectors that an application computes for the log's erased texts, without the firm's word list."""
+    try:
+        embedder = load_embedder(spec, fetch_file=fetch_file)
+        yield from _map_erased_texts(store, entry, True, lambda texts, _: embedder.embed_texts([*texts.values()]))
+    except (FedRouterError, OSError, msgspec.DecodeError) as error:
+        _logger.warning(
+            "the erased texts of the log cannot be embedded, so an unlabeled request that gave only the vector of one "
+            "may be missed; keep the erased rows in the log, and repeat the erasure with --credentials",
+            extra={"error": str(error)},
+        )
+
+
+def _map_erased_texts(
+    store: LedgerStore, entry: ErasureEntry, has_pinned_embedder: bool, convert: Callable[[RowTexts, RawBatch], Array]
+) -> Iterable[Array]:
+    """Return `convert` of the erased texts of each batch of the latest upload's log."""
+    if (location := load_log_location(store)) is None or not location.paths:
+        return ()
+    config = load_log_config(location.log_config) if location.log_config else LogConfig()
+    if not (has_pinned_embedder or config.embedder):
+        return ()
+    extract_text = extract_query_text if config.embedder else extract_question_text
+    # Without an embedder, this needs neither its files nor its key.
+    log = open_log(location.paths, replace(config, embedder=None, feedback_paths=()), erased_set=ErasedSet([entry]))
+    return log.map_main_batches(
+        _create_request, lambda converter, batch: convert(_select_erased_texts(converter, batch, extract_text), batch)
+    )
 
 
 def _create_request(config: LogConfig) -> FieldRequest:
@@ -81,13 +111,11 @@ def _create_request(config: LogConfig) -> FieldRequest:
     return FieldRequest({**create_word_request(config, "model").candidates, "query_id": id_candidates}, ["model"])
 
 
-def _hash_erased_texts(converter: RowConverter, batch: RawBatch, has_pinned_embedder: bool) -> Array:
+def _select_erased_texts(converter: RowConverter, batch: RawBatch, extract_text: Callable[[object], str]) -> RowTexts:
     labels, row_count = converter.read_labels(batch), len(batch.row_numbers)
     is_erased = converter.release_filter.find_erased_rows(
         labels, hash_query_ids(batch.get_cells("query_id")), row_count
     )
     # The label of an unterminated row may be the start of another.
     rows = np.flatnonzero(is_erased & (batch.row_numbers != batch.unterminated_row))
-    extract_text = extract_question_text if has_pinned_embedder else extract_query_text
-    texts = extract_texts(batch.get_cells("query"), rows, extract_text, np.zeros(row_count, np.uint8))
-    return texts.compute_digests(read_recorded_digests(batch))
+    return extract_texts(batch.get_cells("query"), rows, extract_text, np.zeros(row_count, np.uint8))
