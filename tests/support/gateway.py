@@ -166,6 +166,7 @@ def read_feedback_rows(data_directory):
     return [
         json.loads(line)
         for path in data_directory.glob("feedback/*")
+        if path.is_file()
         for line in path.read_text().splitlines()
         if line.strip()
     ]
