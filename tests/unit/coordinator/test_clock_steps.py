@@ -67,6 +67,18 @@ def test_price_applies_after_a_round_that_was_sealed_with_a_fast_clock(driver):
         assert driver.read_table(version)[0].compute_current_costs()[0][-1] == pytest.approx(old_costs * [factor, 1, 1])
 
 
+def test_late_price_of_another_model_keeps_a_cut_that_followed_a_seal_with_a_fast_clock(driver):
+    driver.add_firms(x=100)
+    driver.now_ms += 2 * DAY_MS
+    version = driver.publish_round().version
+    driver.now_ms -= 2 * DAY_MS
+    old_cost = driver.read_table(version)[0].compute_current_costs()[0][-1][0]
+    for request in (api.NewPrice("a", 0.25), api.NewPrice("b", 0.5, driver.now_ms - DAY_MS, confirm=True)):
+        driver.now_ms += 1000
+        version = driver.run(price_review.set_price, request).table_version
+        assert driver.read_table(version)[0].compute_current_costs()[0][-1][0] == pytest.approx(0.25 * old_cost)
+
+
 @pytest.fixture
 def set_clock_offset(tmp_path, monkeypatch):
     """Return a function that shifts the wall clock of the coordinators that the test starts."""

@@ -7,7 +7,7 @@ from fedrouter.coordinator.commands import decode_commands
 from fedrouter.coordinator.store.change_log import IS_PUBLIC, read_changes
 from fedrouter.coordinator.store.schema import changes, routing_tables, table_origins
 from fedrouter.coordinator.store.transactions import Transaction
-from fedrouter.formats.commands import RestoreTable
+from fedrouter.formats.commands import RestoreTable, SetPrice
 from fedrouter.formats.proofs import TableOrigin
 
 _origins, _tables = table_origins.c, routing_tables.c
@@ -26,6 +26,17 @@ def find_first_version(transaction: Transaction, origin: TableOrigin) -> int:
     """Return the earliest stored table of the build of `origin`: the round's own, unless a restore has lost that."""
     query = select(func.min(_origins.version)).filter_by(round_id=origin.round_id, built_version=origin.built_version)
     return int(transaction.execute(query).scalar_one())
+
+
+def find_seal_time_ms(transaction: Transaction, origin: TableOrigin) -> int:
+    """Whatever the clock said then, the seal precedes this transaction, and each undated price after the build."""
+    log = decode_commands(read_changes(transaction, IS_PUBLIC, changes.c.version > origin.built_version))
+    times_ms = [
+        entry.time_ms
+        for _, entry in log
+        if isinstance(entry.command, SetPrice) and entry.command.price.effective_time_ms == entry.time_ms
+    ]
+    return min(origin.sealed_ms, transaction.now_ms, *filter(None, times_ms))
 
 
 def find_version_after(transaction: Transaction, time_ms: int) -> int | None:

@@ -20,7 +20,13 @@ from fedrouter.coordinator.prices import change_price, compute_ratio_range, list
 from fedrouter.coordinator.store.change_log import IS_PUBLIC, log_commands, read_changes
 from fedrouter.coordinator.store.members import list_removed_firms
 from fedrouter.coordinator.store.node_clocks import confirm_time
-from fedrouter.coordinator.store.origins import find_first_version, find_version_after, insert_origin, read_origin
+from fedrouter.coordinator.store.origins import (
+    find_first_version,
+    find_seal_time_ms,
+    find_version_after,
+    insert_origin,
+    read_origin,
+)
 from fedrouter.coordinator.store.rounds import (
     RoundRow,
     find_round,
@@ -167,8 +173,7 @@ def _bound_backdated_costs(
         scales = _compute_cost_scales(transaction, source, find_late_prices(source, known_prices, pool))
         return scale_costs(source, [scales.get(model.name, 1.0) for model in old_pool])
     models = {model.name: model for model in pool}
-    # The seal precedes this transaction, whatever the clock said then.
-    sealed_ms = min(origin.sealed_ms, transaction.now_ms)
+    sealed_ms = find_seal_time_ms(transaction, origin)
     if not any(list_price_corrections(old, models.get(old.name, old), sealed_ms) for old in old_pool):
         return source
     # Each scale refers to the build's first table, so an entry that was corrected since has no effect.
@@ -215,7 +220,10 @@ def find_late_price_warning(transaction: Transaction, old: ModelSpec) -> str | N
     if row and old.name in get_model_names(row):
         subject, end_ms = f"the uploads of round_id={row.round_id}", row.sealed_ms or transaction.now_ms
     elif table and old.name in list_dollar_models(table):
-        subject, end_ms = "the table in force", read_origin(transaction, table.header.version).sealed_ms
+        subject, end_ms = (
+            "the table in force",
+            find_seal_time_ms(transaction, read_origin(transaction, table.header.version)),
+        )
     else:
         return None
     new = transaction.state.get_known_models()[old.name]
