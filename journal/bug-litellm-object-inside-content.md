@@ -9,7 +9,7 @@
 **Fix.** Every call's messages and tools are checked as in the gateway, and each request of a batch file as on a pass-through path. The proxy refuses a batch file for a routed group.
 Looking for the group's name in the file failed, because the proxy has replaced it before the hook.
 A second pass of the tester found the same in multipart forms, where a client writes `fedrouter[client]`, and in a batch file on a pass-through path. The plug-in now checks each form where the proxy parses it (`test_form_refuses_restrictions_and_labels`),
-and also takes a group with exactly the mapped models for a routed one.
+and also takes a group with exactly the mapped models for a routed one. That check first read only the start of a field's name, and so missed `metadata[fedrouter][client]`. It now reads each key in the name.
 
 **Cost.** One pass over each call's messages, two if it is routed, and one over a batch file, in a thread. `POST /v1/realtime/client_secrets` still drops a restriction before any hook.
 

@@ -171,7 +171,7 @@ def _wrap_forms() -> None:
     async def parse_checked_form(request: Any, **keywords: Any) -> Any:
         form = await parse_form(request, **keywords)
         try:
-            refuse_misplaced_parameters(name.partition("[")[0] for name in form)
+            refuse_misplaced_parameters(key.removesuffix("]") for name in form for key in name.split("["))
             if (file := getattr(form.get("file"), "file", None)) is not None:
                 await asyncio.to_thread(refuse_batch_options, {"purpose": form.get("purpose"), "file": file})
         except InvalidInputError as error:

@@ -280,7 +280,7 @@ def test_batch_file_refuses_routed_groups_restrictions_and_labels(proxy, upstrea
 
 
 @pytest.mark.parametrize("prefix", ["", "/openai_passthrough"])
-@pytest.mark.parametrize("name", ["fedrouter[client]", "allowed_models[]"])
+@pytest.mark.parametrize("name", ["fedrouter[client]", "allowed_models[]", "metadata[fedrouter][client]"])
 def test_form_refuses_restrictions_and_labels(proxy, prefix, name):
     options = {"headers": {"authorization": f"Bearer {proxy.token}"}, "timeout": 60, "trust_env": False}
     form = {"data": {"model": "direct", name: "Acme"}, "files": {"file": ("a.wav", b"RIFF")}}
