@@ -14,5 +14,5 @@
 
 The check also covers a chat that LiteLLM sends to a text completion deployment.
 
-**Open.** A Messages stream of a group without mapped models can still end without an error, because the plug-in reads only streams that have an attempt. No fix was tried.
-`test_cut_messages_stream_of_a_group_without_mapped_models_raises` is expected to fail.
+**After a fallback.** A Messages stream of a group without mapped models also ended without an error, because the plug-in read only streams that have an attempt. It now reads such a stream too, and raises if that
+has no last event (`test_cut_messages_stream_of_a_group_without_mapped_models_raises`). That decodes each of its events once more. Its usage record still follows LiteLLM's log, which calls it an answer.

@@ -29,7 +29,7 @@ from fedrouter.integrations.litellm_restrictions import (
     replace_proxy_function,
     wrap_proxy_paths,
 )
-from fedrouter.integrations.rules.answers import EventKind
+from fedrouter.integrations.rules.answers import Answer, EventKind
 from fedrouter.integrations.rules.apis import CHAT_API, COMPLETIONS_API, MESSAGES_API, RESPONSES_API, Api
 from fedrouter.integrations.rules.restrictions import (
     FIELD_NAME,
@@ -47,6 +47,7 @@ _RESTRICTED_COUNT_KEY = "is_restricted_count"
 # Closing a silent Messages stream sometimes hangs in LiteLLM, which continues it in the background.
 _CLOSE_TIMEOUT_SECONDS = 5.0
 _STALL_CHECK_SECONDS = 0.5
+_CUT_STREAM_MESSAGE = "the provider's stream ended before its last event, so the answer is incomplete"
 _APIS_BY_METHOD = {
     "acompletion": CHAT_API,
     "atext_completion": COMPLETIONS_API,
@@ -77,6 +78,7 @@ class RouterCall(msgspec.Struct):
     repeat_count: int = 0
     has_left_stall: bool = False
     has_failed_reply: bool = False  # LiteLLM returns it as a success.
+    has_unmapped_call: bool = False
 
     def get_attempt(self) -> PendingAttempt | None:
         """Return None if the call is not routed, or has fallen back to a group without mapped models."""
@@ -297,6 +299,8 @@ def _wrap_method(router: Any, method: Callable[..., Awaitable[Any]], api: Api) -
                     if call.has_failed_reply and call.take_retry():
                         call.has_failed_reply = False
                         continue
+                    if call.has_unmapped_call and api is MESSAGES_API and hasattr(reply, "__aiter__"):
+                        return _ObservedStream(reply, _UnmappedStreamReader(reply))
                     return reply
                 if not hasattr(reply, "__aiter__"):
                     if (answer := read_response(reply)) is not None:
@@ -362,10 +366,7 @@ class _StreamReader:
     async def close_stream(self) -> None:
         self._chunks.clear()
         try:
-            if hasattr(self._stream, "aclose"):
-                with contextlib.suppress(TimeoutError):
-                    async with asyncio.timeout(_CLOSE_TIMEOUT_SECONDS):
-                        await self._stream.aclose()
+            await _close_stream(self._stream)
         finally:
             self.end_attempt()
         await self._call.attempts[-1].owner.flush_records()
@@ -390,7 +391,7 @@ class _StreamReader:
             self._ending = StopAsyncIteration()
         else:
             # The attempt may have failed while its last chunks were under way.
-            kinds = [self._call.attempts[-1].read_event(data) for data in self._list_event_data(chunk)]
+            kinds = [self._call.attempts[-1].read_event(data) for data in _list_event_data(chunk, self._buffer)]
             if not (attempt and attempt.hides_usage and getattr(chunk, "usage", None) and kinds == [EventKind.USAGE]):
                 self._chunks.append(chunk)
         self._has_content |= EventKind.CONTENT in kinds
@@ -419,14 +420,42 @@ class _StreamReader:
             is_cut = not self._has_content and self._call.api is not COMPLETIONS_API
             is_cut = is_cut and _is_bare_ending(self._stream, chunk)
         if is_cut:
-            message = "the provider's stream ended before its last event, so the answer is incomplete"
-            raise APIConnectionError(message, FIELD_NAME, attempt.litellm_model)
+            raise APIConnectionError(_CUT_STREAM_MESSAGE, FIELD_NAME, attempt.litellm_model)
 
-    def _list_event_data(self, chunk: object) -> list[bytes]:
-        if isinstance(chunk, bytes | str):
-            events = self._buffer.take_events(chunk.encode() if isinstance(chunk, str) else chunk)
-            return list(map(get_event_data, events))
-        return [msgspec.json.encode(convert_response(chunk), enc_hook=str)]
+
+class _UnmappedStreamReader:
+    """Reads a Messages stream that has no attempt. LiteLLM detects a cut only in the other APIs."""
+
+    def __init__(self, stream: Any) -> None:
+        self._stream, self._iterator, self._buffer = stream, aiter(stream), EventBuffer()
+        self._answer, self._has_ended = Answer(MESSAGES_API, needs_text=False), False
+
+    async def get_chunk(self) -> object:
+        if (chunk := await anext(self._iterator, None)) is not None:
+            kinds = set(map(self._answer.read_event, _list_event_data(chunk, self._buffer)))
+            self._has_ended |= EventKind.LAST in kinds or EventKind.ERROR in kinds
+            return chunk
+        if self._has_ended:
+            raise StopAsyncIteration
+        self._has_ended = True
+        raise APIConnectionError(_CUT_STREAM_MESSAGE, FIELD_NAME, str(self._answer.model))
+
+    async def close_stream(self) -> None:
+        self._has_ended = True
+        await _close_stream(self._stream)
+
+
+async def _close_stream(stream: Any) -> None:
+    if hasattr(stream, "aclose"):
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_CLOSE_TIMEOUT_SECONDS):
+                await stream.aclose()
+
+
+def _list_event_data(chunk: object, buffer: EventBuffer) -> list[bytes]:
+    if isinstance(chunk, bytes | str):
+        return list(map(get_event_data, buffer.take_events(chunk.encode() if isinstance(chunk, str) else chunk)))
+    return [msgspec.json.encode(convert_response(chunk), enc_hook=str)]
 
 
 def _is_bare_ending(stream: Any, chunk: Any) -> bool:
@@ -467,9 +496,10 @@ def _lacks_finish_reason(source: Any) -> bool:
 class _ObservedStream:
     """Stands in for LiteLLM's stream, whose type and attributes the proxy inspects."""
 
-    def __init__(self, stream: object, reader: _StreamReader) -> None:
+    def __init__(self, stream: object, reader: _StreamReader | _UnmappedStreamReader) -> None:
         vars(self).update(_observed_stream=stream, _stream_reader=reader)
-        weakref.finalize(self, schedule_call, asyncio.get_running_loop(), reader.end_attempt)
+        if isinstance(reader, _StreamReader):
+            weakref.finalize(self, schedule_call, asyncio.get_running_loop(), reader.end_attempt)
 
     @property  # type: ignore[misc]
     def __class__(self) -> type:

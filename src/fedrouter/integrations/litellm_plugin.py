@@ -269,6 +269,8 @@ class RoutingPlugin(CustomLogger):
                 # LiteLLM also falls back after a refusal for the budget.
                 is_budgeted = bool(call.get("is_routed"))
                 await self._unmapped_calls.start_call(remove_options(kwargs), call_type, options, earlier, is_budgeted)
+            if router_call is not None:
+                router_call.has_unmapped_call = True
         else:
             if pending.routing.is_restricted() and may_substitute_model(kwargs):
                 with _convert_errors(model):  # LiteLLM adds its defaults after the decision.

@@ -704,12 +704,18 @@ def test_fallback_to_another_group_reserves_its_own_price(create_router, runner,
     assert amounts[-1] == pytest.approx(1.0)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the plug-in does not read an unmapped stream")
-def test_cut_messages_stream_of_a_group_without_mapped_models_raises(create_router, send_call, upstream, services):
+def test_cut_messages_stream_of_a_group_without_mapped_models_raises(create_router, runner, upstream, services):
+    async def read_stream():
+        stream = await router.aanthropic_messages(model="auto", messages=MESSAGES, max_tokens=9, stream=True)
+        return b"".join([chunk async for chunk in stream])
+
     upstream.handlers = dict.fromkeys(services.models, reply_with_error(500))
-    upstream.handlers["backup"] = reply_with_events(*create_messages_answer("backup")[1][:4])
     router, _ = create_router(provider="anthropic", num_retries=0, fallbacks=[{"auto": ["backup"]}])
-    send_call(router, "aanthropic_messages", Exception, stream=True)
+    assert b"message_stop" in runner.run(read_stream())
+    upstream.handlers["backup"] = reply_with_events(*create_messages_answer("backup")[1][:4])
+    with pytest.raises(litellm.APIConnectionError, match="ended before its last event"):
+        runner.run(read_stream())
+    assert upstream.requested_models.count("backup") == 2
 
 
 def test_calls_that_are_cancelled_after_they_stall_are_failures(create_router, runner, upstream, services, monkeypatch):
