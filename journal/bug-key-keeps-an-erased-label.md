@@ -11,7 +11,7 @@
 | Other option | Why not |
 |---|---|
 | Remove the label | The key's requests would lose their client's `allowed_providers`, and be stored and judged as unlabeled ones |
-| Revoke the key | It cuts off a user, who may also work for other clients. It remains for a label with more than four digests, which exceed 128 characters |
+| Revoke the key | It cuts off a user, who may also work for other clients. It remains for a client with more than four digests, which exceed 128 characters |
 
 **Cost.** Each change of a key on SQLite also empties the write-ahead log.
 

@@ -53,7 +53,9 @@ def _list_changes(key: keys.GatewayKey, entry: ErasureEntry) -> dict[str, Any]:
     if key.client and is_erased(key.client, None):
         changes["client"] = _hash_label("client", key.client, entry)
     if key.matter and is_erased(key.client, key.matter):
-        changes["matter"] = _hash_label("matter", key.matter, entry)
+        # No restriction depends on a matter, so one digest is enough, if `entry` still matches it.
+        hashes = _hash_label("matter", key.matter, entry).split(";")
+        changes["matter"] = max(hashes, key=lambda value: is_erased(None, value))
     changes = {name: label for name, label in changes.items() if label != getattr(key, name)}
     if any(len(label) > _MAX_LABEL_LENGTH for label in changes.values()):
         # Without one of its clients, the key would send that client's text to any provider.

@@ -173,6 +173,21 @@ def test_erasure_removes_the_labels_of_a_key_and_keeps_their_restrictions(servic
         assert gateway.http.post("/v1/feedback", json={"decision_id": decision_id, "quality": 1}).status_code == 404
 
 
+def test_erasure_of_a_matter_with_commas_keeps_its_key(services, upstream, tmp_path):
+    matter = "Okafor v. Jones, Inc., et al."
+    with run_gateway(tmp_path, services.federation, format_config(services)) as gateway:
+        gateway.store_option = f"--data-directory={gateway.data_directory}"
+        key = add_key(gateway, "--user=dee", "--client=Beta", f"--matter={matter}")
+        assert send_request(gateway, key).is_success
+    run_command("client", "erase", gateway.store_option, f"--matter={matter}", "--unattributed=keep")
+    assert not any(b"Jones" in path.read_bytes() for path in tmp_path.rglob("*") if path.is_file())
+    with run_gateway(tmp_path, services.federation, format_config(services)) as gateway:
+        for headers, expected_status in ({}, 404), ({"x-fedrouter-matter": "Jones"}, 200):
+            decision_id = send_request(gateway, key, headers).json()["fedrouter"]["decision_id"]
+            response = gateway.http.post("/v1/feedback", json={"decision_id": decision_id, "quality": 1})
+            assert response.status_code == expected_status
+
+
 def test_placeholder_does_not_pass_for_a_required_client(services, upstream, tmp_path):
     with run_gateway(tmp_path, services.federation, format_config(services, requires_client=True)) as gateway:
         for label in (None, " ", "None", "undefined", "\u200b"):
