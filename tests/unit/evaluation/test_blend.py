@@ -433,14 +433,16 @@ def test_large_log_on_an_uninformative_table_is_not_behind_its_own_regression(bl
     assert losses.mean() < 1.96 * losses.std() / np.sqrt(5000)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a blend has no checksum")
 def test_blend_with_a_flipped_bit_is_refused(tmp_path):
     create_rows(row_count=300).to_parquet(tmp_path / "log.parquet")
     blend = create_blend(tmp_path / "log.parquet", RoutingTable(TABLE))
-    content = bytearray(blend.to_bytes())
-    content[content.index(blend.queries.tobytes())] ^= 1
-    with pytest.raises(InvalidInputError):
-        Blend.from_bytes(bytes(content))
+    content = blend.to_bytes()
+    assert Blend.from_bytes(content).digest == blend.digest
+    for index in (content.index(blend.queries.tobytes()), *range(12), *range(12, len(content), 97), -1):
+        for bit in (1, 4):
+            (damaged_content := bytearray(content))[index] ^= bit
+            with pytest.raises(InvalidInputError):
+                Blend.from_bytes(bytes(damaged_content))
 
 
 def test_untried_variant_follows_its_family(blend_table):

@@ -8,6 +8,7 @@ from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
+import xxhash
 from numpy.typing import NDArray
 
 from fedrouter.errors import FedRouterError, InvalidInputError, check_type
@@ -55,9 +56,11 @@ class RowDetails(NamedTuple):
 
 # Version 3 has the layout of version 2, and more cautious margins.
 # Version 4 adds `label_sets` and _OPTIONAL_COLUMNS, each of which is stored only if it has a value.
+# Version 5 appends the XXH3 of all bytes before it.
+_CHECKSUM_SIZE = 8
 _OPTIONAL_COLUMNS = ("output_tokens", "cached_tokens_plus_1", "task_hashes")
-_FORMAT = ContainerFormat("blend", b"FRBLEND\0", 4, BlendHeader, InvalidInputError)
-_EARLIER_FORMATS = {bytes([version, 0]): replace(_FORMAT, format_version=version) for version in (1, 2, 3)}
+_FORMAT = ContainerFormat("blend", b"FRBLEND\0", 5, BlendHeader, InvalidInputError)
+_EARLIER_FORMATS = {bytes([version, 0]): replace(_FORMAT, format_version=version) for version in (1, 2, 3, 4)}
 _COLUMN_DTYPES: dict[str, Any] = {
     "queries": np.int8,
     "model_indices": np.uint16,
@@ -98,6 +101,10 @@ class Blend:
     @classmethod
     def from_bytes(cls, content: bytes) -> "Blend":
         container = _EARLIER_FORMATS.get(bytes(content[len(_FORMAT.magic) :][:2]), _FORMAT)
+        if _FORMAT.has_current_version(content):
+            content, checksum = content[:-_CHECKSUM_SIZE], content[-_CHECKSUM_SIZE:]
+            if xxhash.xxh3_64_digest(content) != checksum:
+                raise InvalidInputError(f"blend of {len(content) + _CHECKSUM_SIZE} bytes is truncated or damaged")
         header, arrays = container.decode(content)
         detail_names = RowDetails._fields if container.format_version > 1 else ()
         if detail_names and "input_tokens" in arrays:
@@ -114,9 +121,10 @@ class Blend:
     def to_bytes(self) -> bytes:
         container = replace(_FORMAT, format_version=self.format_version if self.details else 1)
         arrays = self._get_arrays().items()
-        return container.encode(
+        content = container.encode(
             self.header, {name: array for name, array in arrays if name not in _OPTIONAL_COLUMNS or array.any()}
         )
+        return content + xxhash.xxh3_64_digest(content) if _FORMAT.has_current_version(content) else content
 
     def save(self, path: PathLike) -> None:
         write_file_atomically(path, self.to_bytes())
