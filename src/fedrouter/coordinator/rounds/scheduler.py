@@ -127,7 +127,9 @@ class RoundScheduler:
         try:
             while not (await asyncio.wait([first_byte], timeout=LEASE_RENEWAL_SECONDS))[0]:
                 with suppress(RetryLaterError):
-                    if not await self._follower.run_procedure(renew_build_lease, round_id, self._owner):
+                    has_lease = await self._follower.run_procedure(renew_build_lease, round_id, self._owner)
+                    # The worker's own publication also ends the lease, just before it replies.
+                    if not (has_lease or (await asyncio.wait([first_byte], timeout=LEASE_RENEWAL_SECONDS))[0]):
                         return None
             if is_finished := first_byte.result() == b"\n":
                 return None
