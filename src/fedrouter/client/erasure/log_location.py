@@ -7,7 +7,7 @@ from typing import Literal
 import msgspec
 
 from fedrouter.client.ledger.store import LedgerStore
-from fedrouter.formats.files import PathLike, write_file_atomically
+from fedrouter.formats.files import write_file_atomically
 
 _FILE_NAME = "log-location.json"
 
@@ -20,9 +20,9 @@ class LogLocation(msgspec.Struct):
     format_version: Literal[1] = 1
 
 
-def record_log_location(store: LedgerStore, log: object, log_config: PathLike | None) -> None:
-    """Call this with the lock. A `log` that is no file or list of files has no location."""
-    if isinstance(log, str | os.PathLike | list):
+def record_log_location(store: LedgerStore, log: object, log_config: object) -> None:
+    """Call this with the lock. A log has a location only if `log` and any `log_config` are paths."""
+    if isinstance(log, str | os.PathLike | list) and isinstance(log_config, str | os.PathLike | None):
         paths = [str(Path(entry).absolute()) for entry in (log if isinstance(log, list) else [log])]
         content = msgspec.json.encode(LogLocation(paths, str(Path(log_config).absolute()) if log_config else None))
         if not (path := store.directory / _FILE_NAME).exists() or path.read_bytes() != content:
