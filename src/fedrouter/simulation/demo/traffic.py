@@ -11,7 +11,7 @@ import numpy as np
 from fedrouter.cluster.processes import poll_until
 from fedrouter.errors import FedRouterError, RetryLaterError
 from fedrouter.formats.table import decode_table
-from fedrouter.policy.decision import DEFAULT_COST_WEIGHT
+from fedrouter.policy.decision import DEFAULT_COST_WEIGHT, DEFAULT_MAX_LENGTH_LOSS
 from fedrouter.policy.table import reference
 from fedrouter.router.client import RouterClient
 from fedrouter.simulation.demo.firm_tasks import get_embedder
@@ -72,7 +72,9 @@ class LiveTraffic:
         for version in set(versions):
             table = decode_table(download_table(version), public_key)[0]
             estimates = reference.compute_estimates(table, embeddings, self._lengths)
-            indices = reference.choose_models(table, estimates, DEFAULT_COST_WEIGHT)
+            indices = reference.choose_models(
+                table, estimates, DEFAULT_COST_WEIGHT, max_length_loss=DEFAULT_MAX_LENGTH_LOSS
+            )
             expected_models[version] = [table.header.models[index].name for index in indices]
         return TrafficReport(
             decision_count=len(versions),
