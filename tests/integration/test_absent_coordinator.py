@@ -58,7 +58,12 @@ def options(tmp_path):
         yield "--credentials", tmp_path / "firm.json", "--state-directory", tmp_path / "state", "--json"
 
 
-def test_run_stops_before_its_attempt_to_connect_times_out(tmp_path, options):
+def test_run_stops_before_its_attempt_to_connect_times_out(tmp_path, options, monkeypatch):
+    (tmp_path / "sitecustomize.py").write_text(
+        "from fedrouter.http.transport import CoordinatorConnection\n"
+        f"CoordinatorConnection.send_request.__kwdefaults__['timeout_seconds'] = {_LONG_SECONDS}"
+    )
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path))
     with run_process(
         log_path := tmp_path / "client.log", "client", "run", tmp_path / "log.parquet", *options
     ) as client:

@@ -169,7 +169,8 @@ def test_request_that_waits_during_a_reload_gets_the_new_providers(start_gateway
         config["clients"] = {"Acme": {"allowed_providers": [other_model]}}
         write_gateway_config(tmp_path, format_toml(config))
         gateway.process.send_signal(signal.SIGHUP)
-        wait_until(lambda: send_request(gateway, {"fedrouter": {"matter": "1", "max_cost": 0}}).status_code == 400)
+        probe = {"max_tokens": 1, "fedrouter": {"matter": "1", "max_cost": 0}}
+        wait_until(lambda: send_request(gateway, probe).status_code == 400)
         has_reloaded.set()
         assert first.result().is_success and second.result().is_success, second.result().text
         assert upstream.requested_models == [first_model, other_model]
