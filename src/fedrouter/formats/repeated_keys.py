@@ -6,6 +6,13 @@ from collections.abc import Collection
 
 from fedrouter.errors import InvalidInputError
 
+_find_escaped_letter = re.compile(rb"\\u00[4-7]").search
+
+
+def may_have_escaped_letter(content: bytes) -> bool:
+    """Return whether a search of JSON for the plain bytes of a key could miss it."""
+    return b"\\" in content and _find_escaped_letter(content) is not None
+
 
 class RepeatedKeyCheck:
     def __init__(self, keys: Collection[str]) -> None:
@@ -13,8 +20,8 @@ class RepeatedKeyCheck:
         self._find_keys = re.compile(f'"({"|".join(keys)})"'.encode()).findall
 
     def check_body(self, body: bytes) -> None:
-        """`body` is valid JSON. It is parsed only if one of the keys occurs twice, at any depth."""
-        if len(keys := self._find_keys(body)) > len(set(keys)):
+        """`body` is valid JSON. It is parsed only if one of the keys may occur twice, at any depth."""
+        if len(keys := self._find_keys(body)) > len(set(keys)) or may_have_escaped_letter(body):
             try:
                 json.loads(body.decode("latin-1"), object_pairs_hook=self._check_object, parse_int=float)
             except RecursionError:

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from fedrouter.errors import InvalidInputError
 from fedrouter.formats.identifiers import hash_identifier
-from fedrouter.formats.repeated_keys import RepeatedKeyCheck
+from fedrouter.formats.repeated_keys import RepeatedKeyCheck, may_have_escaped_letter
 from fedrouter.http.server.messages import HttpError, RequestHead
 from fedrouter.integrations.gateway.settings import AUTO_MODEL
 from fedrouter.integrations.rules.apis import RESPONSES_API, Api
@@ -149,7 +149,7 @@ def decode_request(api: Api, header_lines: bytes, body: bytes) -> ModelRequest:
         request = _decode_fields(api, header_lines, body)
     else:
         request = _add_prompt(api, header_lines, body_without_prompt, prompt)
-    if _FIELD_NAME_BYTES in (content := bytes(prompt)):
+    if _FIELD_NAME_BYTES in (content := bytes(prompt)) or may_have_escaped_letter(content):
         refuse_forwarded_options(request.fields[name])
     if len(untagged_content := remove_tags(content, request.fields.get(name))) < len(content):
         request.document[name] = msgspec.Raw(untagged_content)
@@ -183,7 +183,8 @@ def _remove_prompt(body: bytes, prompt: msgspec.Raw) -> bytes | None:
 
 def _decode_fields(api: Api, header_lines: bytes, body: bytes) -> ModelRequest:
     document: dict[str, Any] = decode_json(body, _JsonObject)
-    if has_field_name := _QUOTED_FIELD_NAME in body:
+    has_escape = may_have_escaped_letter(body)
+    if has_field_name := has_escape or _QUOTED_FIELD_NAME in body:
         _repeated_key_check.check_body(body)
     all_fields = {
         name: _decode_field(name, content) if name in _FIELD_TYPES or content in _UNSET_VALUES else content
@@ -191,7 +192,7 @@ def _decode_fields(api: Api, header_lines: bytes, body: bytes) -> ModelRequest:
     }
     options, fields = read_options(all_fields), remove_unset_fields(api, remove_options(all_fields))
     for name, value in fields.items() if has_field_name else ():
-        if _QUOTED_FIELD_NAME in bytes(document[name]):
+        if has_escape or _QUOTED_FIELD_NAME in bytes(document[name]):
             refuse_forwarded_options(_decode_field(name, value) if isinstance(value, msgspec.Raw) else value)
     document = {name: document[name] if value is all_fields[name] else value for name, value in fields.items()}
     if not fields.get("model"):
