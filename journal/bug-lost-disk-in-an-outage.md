@@ -1,6 +1,6 @@
 # A disk that is lost during an outage of the store takes its usage and audit records
 
-**Found by** a review. It is open.
+**Found by** a review. It is inherent.
 
 **How it shows.** A node answers while it is cut off, and then loses its disk. Those calls have no record.
 
@@ -11,4 +11,10 @@ because an answer needs a lasting record. It cannot tell them apart, and has no 
 Copies on the other gateways were considered. They would help only while the store alone is down, and would need their own
 membership, erasure and expiry, which is what the replicated store has.
 
-**Test.** `test_usage_of_an_outage_outlasts_the_loss_of_its_disk` passes where a gap suffices, and is expected to fail otherwise.
+**Verdict of a second model, which did not write this.** Agreed. The histories are equal until after the answer, and two promises
+demand opposite answers. The argument covers a node that is cut off. If only the store is down, a copy on a peer could save the
+records, but a node's only link is to the store, so it cannot tell that case from the first, and `docs/guarantees.md` promises
+recovery only while a copy exists. The limit is there now.
+
+**Tests.** `test_usage_of_an_outage_is_a_gap_after_the_loss_of_its_disk`, and for the audit log
+`test_lost_disk_leaves_its_decisions_replayable_with_a_gap_at_their_end`.

@@ -14,6 +14,13 @@ machine's report again.
 has taken the whole limit. Equal shares would refuse a caller whose kept-alive connection stays on one gateway. In a burst,
 only a transaction for each request would help, which takes milliseconds.
 
+**Verdict of a second model, which did not write this.** Agreed for an outage. A gateway with 30 of 60 requests used must admit the
+next one beside an idle sibling, and refuse it beside one that has taken 30, and it hears neither. That is in `docs/guarantees.md`.
+
+Not agreed for a burst while the store is up. The gateway can tell those histories apart by asking, so that argument is about cost.
+Leases would also avoid a transaction for each request, as they do for budgets. The burst stays a known issue.
+
 **Cost.** A limit takes 7.6 µs of CPU for a request, in place of 1.5.
 
 **Tests.** `test_burst_over_the_workers_of_one_gateway_gets_one_rate_limit`, and `test_workers_without_an_exchange_admit_one_rate_limit_together`, which is expected to fail for two machines.
+`test_each_gateway_admits_one_rate_limit_without_the_store` has the bound in an outage.

@@ -11,7 +11,6 @@ it has lost entries itself, it also waits 6 s, in which the other running writer
 
 **Cost.** After a restore, requests beyond a lease wait for 6 s or more. After any other outage, one more query.
 
-**Not covered.** A worker that starts after the restore, or has been idle since the backup, can lease before the others have
-listed their losses. Nobody can count what a stopped node has yet to send.
+**Not covered.** [A worker that starts after the restore](bug-new-worker-leases-before-the-resend.md) came later.
 
 **Test.** `test_restored_store_leases_nothing_until_its_usage_has_returned`.

@@ -21,3 +21,14 @@ bills 40,000. Up to the cancellation, both have sent the same bytes, so any reco
 | Count a digit as a token | Right for the second provider's input, three times too high for the first's, and no help for the reasoning |
 
 The record is marked as an estimate, and the report counts those.
+
+## Verdict of a second model, which did not write this
+
+Not agreed, so it stays a known issue.
+
+- After a cancellation, the gateway can tell the two providers apart by reading on, as it does for attachments. It chooses not to,
+  for a good reason, but that is a trade-off.
+- For a call that breaks off, the histories are equal, and no report can be exact. But the budget needs no different answers: the
+  reservation is safe in both. The product counts the lower figure, so there is no safe side that a test could show.
+
+A budget that holds the reservation until the user states the bill, beside a report with the estimate, would be that safe side.

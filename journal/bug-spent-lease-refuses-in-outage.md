@@ -1,6 +1,6 @@
 # A spent lease refuses requests while the firm store is down
 
-**Found by** a review. It is open.
+**Found by** a review. It is inherent with a shared store, and open on a lone gateway.
 
 **How it shows.** A worker without the store spends its lease, 1% to 10% of its share of a budget's rest, and then answers 503.
 
@@ -14,5 +14,11 @@ same bytes in both. Serving exceeds the budget in the second, and refusing fails
 | Let workers lend to each other | A second store without a quorum, and no help to a machine that is cut off |
 | Go on, and exceed the budget | `when_budget_spent = "cheapest"` does that for the firm's budget |
 
-**Tests.** `test_unspent_budget_serves_requests_throughout_an_outage` is expected to fail. `test_outage_admits_only_the_lease`
-has the safe side.
+**Verdict of a second model, which did not write this.** Agreed for a shared store. A larger lease only moves the point at which
+the two histories apply, and leasing the whole rest to one worker refuses all the others. The limit is in `docs/guarantees.md`.
+
+Not agreed for a lone gateway, whose store is down when its disk is full or stalled. There B runs on A's machine, so the second
+history differs in bytes that A could read: the workers already share their rate limits through memory. Nobody has built that.
+
+**Tests.** `test_worker_that_is_cut_off_keeps_the_budget_that_another_one_spends` runs the second history, and
+`test_outage_admits_only_the_lease` the first. `test_unspent_budget_serves_requests_throughout_an_outage` is expected to fail on SQLite.

@@ -6,11 +6,12 @@ cap and its cost. Caps change under this topic's lock, for which the commits of 
 `known_cost` is its own count of its cost, which is the higher one after a restore of the store.
 """
 
+import functools
 import time
 from collections.abc import Callable, Collection, Mapping, Sequence
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
-from sqlalchemy import ColumnElement, Connection, bindparam, case, func, select
+from sqlalchemy import ColumnElement, Connection, Select, bindparam, case, func, select
 
 from fedrouter.firm_store import bulk, usage
 from fedrouter.firm_store.topic import Topic
@@ -107,6 +108,17 @@ def confirm_month(connection: Connection, month: str, is_confirmed: bool) -> dic
 
 
 def _read_states(connection: Connection, writer_id: str, keys: Collection[AccountKey]) -> dict[AccountKey, ScopeState]:
+    months, scopes = map(set, zip(*keys, strict=True))
+    is_selected = spend.c.month.in_(months) & bulk.is_in(connection, spend.c.scope, scopes)
+    statement = _create_states_statement(writer_id).where(is_selected)
+    states = {(row[0], row[1]): ScopeState(*row[2:]) for row in bulk.select_rows(connection, statement)}
+    return {key: states.get(key, ScopeState()) for key in keys}
+
+
+@functools.lru_cache(maxsize=1)
+def _create_states_statement(writer_id: str) -> Select[*tuple[Any, ...]]:
+    """A process has one writer, which would otherwise build this under the lock for each renewal."""
+
     def sum_where(condition: ColumnElement[bool], value: ColumnElement[float]) -> ColumnElement[float]:
         return func.sum(case((condition, value), else_=0))
 
@@ -121,8 +133,4 @@ def _read_states(connection: Connection, writer_id: str, keys: Collection[Accoun
         *(sum_where(is_other & IS_LIVE, value) for value in (held, spend.c.open_count, spend.c.waiting_count)),
         func.max(spend.c.max_output_tokens), sum_where(is_other & ~IS_LIVE, held),
     )  # fmt: skip
-    months, scopes = map(set, zip(*keys, strict=True))
-    is_selected = spend.c.month.in_(months) & bulk.is_in(connection, spend.c.scope, scopes)
-    statement = statement.select_from(_SPEND_BY_WRITER).where(is_selected).group_by(spend.c.month, spend.c.scope)
-    states = {(row[0], row[1]): ScopeState(*row[2:]) for row in bulk.select_rows(connection, statement)}
-    return {key: states.get(key, ScopeState()) for key in keys}
+    return statement.select_from(_SPEND_BY_WRITER).group_by(spend.c.month, spend.c.scope)

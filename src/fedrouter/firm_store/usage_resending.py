@@ -4,7 +4,7 @@ from collections.abc import Collection
 
 from sqlalchemy import Connection, delete, select
 
-from fedrouter.firm_store import bulk
+from fedrouter.firm_store import bulk, usage
 from fedrouter.firm_store.topic import LONG_TIMEOUT_SECONDS, STORE_TIME, create_insert
 from fedrouter.firm_store.usage import (
     IS_RESENDING,
@@ -21,6 +21,8 @@ from fedrouter.formats.usage import UsageRecord
 
 # An expired record is still in the totals, and would count twice.
 _MAX_AGE_SECONDS = RETENTION_SECONDS - 86_400
+# It holds the store's time of the latest `add_resent_batch`.
+_RESEND_DOCUMENT_NAME = "resend time"
 
 
 @TOPIC.procedure("read", LONG_TIMEOUT_SECONDS)
@@ -42,11 +44,17 @@ def add_resent_batch(connection: Connection, batch: Batch, node: str) -> bool:
     connection.execute(create_insert(connection, writers).values(values).on_conflict_do_nothing())
     recent_records = [record for record in batch.records if record.time > now - _MAX_AGE_SECONDS]
     add_batch(connection, batch._replace(records=recent_records))
+    usage.set_document(connection, _RESEND_DOCUMENT_NAME, str(now))
     return len(recent_records) == len(batch.records)
 
 
 @TOPIC.procedure("read")
 def is_resend_pending(connection: Connection) -> bool:
+    """Only a running writer lists its loss. The records of a stopped one show only by their arrival."""
+    if (resend_time := usage.get_document(connection, _RESEND_DOCUMENT_NAME)) and (
+        abs(connection.execute(select(STORE_TIME)).scalar_one() - int(resend_time)) <= usage.SILENCE_SECONDS
+    ):
+        return True
     return connection.execute(select(writers).where(IS_RESENDING).limit(1)).first() is not None
 
 

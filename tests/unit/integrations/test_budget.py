@@ -16,6 +16,7 @@ from sqlalchemy import select, update
 from benchmarks.gateway.budget import create_traffic, run_month
 from fedrouter.errors import RetryLaterError
 from fedrouter.firm_store import leases, usage
+from fedrouter.firm_store.core import StoreUnavailableError
 from fedrouter.firm_store.leases import ScopeState
 from fedrouter.formats.usage import Caller, get_month
 from fedrouter.integrations.usage import recorder as recorder_module
@@ -23,6 +24,7 @@ from fedrouter.integrations.usage.budget import BudgetState, ControllerSettings,
 from fedrouter.integrations.usage.clock import UsageClock
 from fedrouter.integrations.usage.leases import Leases, Verdict
 from fedrouter.integrations.usage.recorder import BudgetExhaustedError, UsageRecorder
+from fedrouter.integrations.usage.writer import Writer
 from fedrouter.policy.decision import MAX_COST_WEIGHT
 from fedrouter.router.state.retention_clock import RETENTION_CLOCK
 from tests.support.cluster import wait_until
@@ -127,6 +129,50 @@ def test_wait_for_a_call_that_never_ends_times_out(open_recorder, monkeypatch):
     asyncio.run(start_call(recorder, 0.1))
 
 
+def test_waiting_requests_do_not_poll_each_and_all_get_a_verdict(open_recorder):
+    async def wait_and_end_call():
+        tasks = [asyncio.ensure_future(start_call(recorder, 0.1)) for _ in range(200)]
+        await asyncio.sleep(2)
+        other_recorder.append_record(create_record(decision_id, 1.0))
+        return await asyncio.gather(*tasks, return_exceptions=True)
+
+    other_recorder, recorder = open_recorder(1), open_recorder(1)
+    decision_id, worker_leases = asyncio.run(start_call(other_recorder, 8)), recorder.start_syncing().leases
+    with mock.patch.object(worker_leases, "request_reservation", wraps=worker_leases.request_reservation) as spy:
+        start_time = time.monotonic()
+        assert {type(result) for result in asyncio.run(wait_and_end_call())} == {BudgetExhaustedError}
+    # Each checks once a second, and the first one up to 40 times.
+    assert spy.call_count <= 4 * 200 + (200 + 40) * (time.monotonic() - start_time)
+
+
+def test_writer_that_waited_for_the_lock_backs_off(open_recorder, firm_store):
+    """Without a backoff, a waiting request causes a renewal at most 50 ms after each one."""
+
+    def run_slowly(procedure, *arguments):
+        if procedure is leases.renew_leases:
+            time.sleep(0.125)
+            renewal_times.append(time.monotonic())
+        return run_procedure(procedure, *arguments)
+
+    recorder, run_procedure, renewal_times = open_recorder(1), firm_store.run, []
+    asyncio.run(start_call(recorder, 8))
+    with mock.patch.object(firm_store, "run", run_slowly), pytest.raises(TimeoutError):
+        start_time = time.monotonic()
+        asyncio.run(asyncio.wait_for(start_call(recorder, 0.1), 3))
+    # One periodic renewal a second, and at most one for the request.
+    assert len(renewal_times) <= 2 * (time.monotonic() - start_time + 1)
+
+
+@pytest.mark.parametrize(("failure_count", "can_renew"), [(1, True), (2, False)])
+def test_one_failed_renewal_is_no_outage(firm_store, tmp_path, monkeypatch, failure_count, can_renew):
+    with contextlib.closing(Writer(firm_store, tmp_path, "node", time.time)) as writer:
+        writer.may_lease = True
+        writer.leases.set_limits({"firm": 1})
+        monkeypatch.setattr(leases.renew_leases, "function", fail := mock.Mock(side_effect=StoreUnavailableError("")))
+        wait_until(lambda: writer.commit_now() or fail.call_count >= failure_count)
+        assert writer.can_renew() == can_renew
+
+
 def test_key_holds_no_more_of_the_firms_budget_than_its_own(open_recorder):
     recorder = open_recorder(100, key_a=5)
     assert asyncio.run(recorder.reserve_budget(Caller(key="a"), 1e6, min_amount=1)).amount <= 5
@@ -159,7 +205,8 @@ def test_outage_admits_only_the_lease(open_recorder, firm_store, tmp_path, monke
     asyncio.run(start_call(recorder, 5))
 
 
-@pytest.mark.xfail(strict=True, raises=RetryLaterError, reason="another worker may have spent the rest")
+@pytest.mark.parametrize("store_url", [None])
+@pytest.mark.xfail(strict=True, raises=RetryLaterError, reason="a lone gateway's workers do not share their spend")
 def test_unspent_budget_serves_requests_throughout_an_outage(open_recorder, firm_store, monkeypatch):
     commit_records(recorder := open_recorder(100))
     with stop_store(firm_store):
@@ -167,6 +214,22 @@ def test_unspent_budget_serves_requests_throughout_an_outage(open_recorder, firm
         monkeypatch.setattr(recorder_module, "_ADMISSION_TIMEOUT_SECONDS", 0)
         for _ in range(100):
             recorder.append_record(create_record(asyncio.run(start_call(recorder, 0.5)), 0.5))
+
+
+def test_worker_that_is_cut_off_keeps_the_budget_that_another_one_spends(open_recorder, firm_store, monkeypatch):
+    commit_records(isolated_recorder := open_recorder(100))
+    writer, isolated_cost = isolated_recorder.start_syncing(), 0.0
+    with monkeypatch.context() as patch:
+        patch.setattr(writer, "_ship_entries", fail_writing)
+        wait_until(lambda: writer.is_offline)
+        age_heartbeats(firm_store)
+        other_cost = 9.9 * asyncio.run(spend_budget(open_recorder(100), 9.9, 9.9))
+        patch.setattr(recorder_module, "_ADMISSION_TIMEOUT_SECONDS", 0)
+        with pytest.raises(RetryLaterError, match="cannot renew"):
+            for _ in range(100):
+                isolated_recorder.append_record(create_record(asyncio.run(start_call(isolated_recorder, 0.25)), 0.25))
+                isolated_cost += 0.25
+    assert isolated_cost > 0 and 99 < isolated_cost + other_cost <= 100
 
 
 @pytest.mark.parametrize("bound", [1.9, 5])

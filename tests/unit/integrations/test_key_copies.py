@@ -117,9 +117,8 @@ def test_workers_together_admit_the_limit_however_the_load_is_spread(firm_store,
 SEPARATE_MACHINES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the store connects two machines")
 
 
-@pytest.mark.parametrize("machine_count", [1, pytest.param(2, marks=SEPARATE_MACHINES)])
-def test_workers_without_an_exchange_admit_one_rate_limit_together(tmp_path, machine_count):
-    """That is a burst between two exchanges, or an outage of the store."""
+def count_admissions_without_an_exchange(tmp_path, machine_count):
+    """Four workers get 100 requests each, under a limit of 60."""
     limits, admitted_count = [RateLimit("requests_per_minute of key:a", "requests", 60)], 0
     machines = [SharedMap(bytearray(BUCKET_SIZE)) for _ in range(machine_count)]
     limiters = [
@@ -129,4 +128,14 @@ def test_workers_without_an_exchange_admit_one_rate_limit_together(tmp_path, mac
         with contextlib.suppress(HttpError):
             limiter.admit_request(limits)
             admitted_count += 1
-    assert admitted_count == 60
+    return admitted_count
+
+
+@pytest.mark.parametrize("machine_count", [1, pytest.param(2, marks=SEPARATE_MACHINES)])
+def test_workers_without_an_exchange_admit_one_rate_limit_together(tmp_path, machine_count):
+    """That is a burst between two exchanges."""
+    assert count_admissions_without_an_exchange(tmp_path, machine_count) == 60
+
+
+def test_each_gateway_admits_one_rate_limit_without_the_store(tmp_path):
+    assert count_admissions_without_an_exchange(tmp_path, 2) == 2 * 60

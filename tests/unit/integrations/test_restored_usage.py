@@ -12,7 +12,8 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from fedrouter.firm_store import conversations, usage
+from fedrouter.client.logs.recipients import record_recipient, send_recipients
+from fedrouter.firm_store import conversations, usage, usage_resending
 from fedrouter.firm_store.core import FirmStore
 from fedrouter.firm_store.membership import SHARED_MARKER_NAME, write_marker
 from fedrouter.formats.erasure_log import create_erasure_entry
@@ -37,7 +38,6 @@ from tests.support.usage import (
 )
 
 pytestmark = pytest.mark.replicated
-ONLY_COPY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the lost disk had the only copy")
 
 
 @pytest.fixture
@@ -92,6 +92,78 @@ def test_restored_store_leases_nothing_until_its_usage_has_returned(
         recorder.set_firm_budget(1)
         with pytest.raises(BudgetExhaustedError):
             asyncio.run(reserve_during_the_resend())
+
+
+def is_admitted_before_a_resend(store, worker_directory, data_directory, resend_usage=send_missing_usage):
+    """Start a worker with a budget of 1, and resend the usage of `data_directory` only after its first renewals."""
+
+    async def reserve_budget():
+        task = asyncio.ensure_future(recorder.reserve_budget(Caller(), 0.5))
+        wait_until(lambda: recorder.periodic_callback.called)
+        await asyncio.sleep(0)
+        for _ in range(2):
+            await asyncio.to_thread(commit_records, recorder)
+        await asyncio.to_thread(resend_usage, store, data_directory, "node")
+        with contextlib.suppress(BudgetExhaustedError):
+            return bool(await task)
+        return False
+
+    with contextlib.closing(UsageRecorder(store, worker_directory, "node")) as recorder:
+        recorder.periodic_callback = mock.Mock()
+        recorder.set_firm_budget(1)
+        recorder.start_syncing()
+        return asyncio.run(reserve_budget())
+
+
+def test_new_worker_leases_nothing_until_its_nodes_usage_has_returned(
+    store, postgres_database_url, tmp_path, monkeypatch
+):
+    monkeypatch.setattr(usage, "SILENCE_SECONDS", 1)
+    restore_store = save_store_backup(postgres_database_url)
+    write_records(store, tmp_path, [create_record("d-0", 2.0)])
+    restore_store()
+    assert not is_admitted_before_a_resend(store, tmp_path, tmp_path)
+
+
+@pytest.mark.parametrize("is_writer_running", [True, False])
+def test_new_worker_leases_nothing_while_another_node_resends(
+    store, postgres_database_url, tmp_path, monkeypatch, is_writer_running
+):
+    """The store has the loss of a running writer, or the first page of a stopped one. That mark is removed last."""
+
+    def finish_resend(*arguments):
+        send_missing_usage(*arguments)
+        store.run(usage_resending.delete_loss, "writer", 1)
+        monkeypatch.setattr(usage, "SILENCE_SECONDS", -1)
+
+    monkeypatch.setattr(usage, "SILENCE_SECONDS", 600)
+    restore_store = save_store_backup(postgres_database_url)
+    write_records(store, tmp_path / "other", [create_record("d-0", 2.0)])
+    restore_store()
+    if is_writer_running:
+        store.run(usage.add_loss, "writer", "other", 1, time.time())
+    else:
+        store.run(usage_resending.add_resent_batch, usage.Batch("writer", [create_record("d-1", 0.0)], ()), "other")
+    assert not is_admitted_before_a_resend(store, tmp_path / "new", tmp_path / "other", finish_resend)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing in the store or on its disk shows the restore")
+def test_new_worker_leases_nothing_before_another_node_has_noticed_a_restore(store, postgres_database_url, tmp_path):
+    restore_store = save_store_backup(postgres_database_url)
+    write_records(store, tmp_path / "other", [create_record("d-0", 2.0)])
+    restore_store()
+    assert not is_admitted_before_a_resend(store, tmp_path / "new", tmp_path / "other")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a client deletes an entry once the store has it")
+def test_restored_store_gets_back_the_records_of_a_clients_embedder(store, postgres_database_url, tmp_path):
+    restore_store = save_store_backup(postgres_database_url)
+    record_recipient(tmp_path, "embedder.example", [7])
+    send_recipients(tmp_path, store)
+    (record,) = store.run(usage.list_records, "", 9)
+    restore_store()
+    send_recipients(tmp_path, store)
+    assert store.run(usage.list_records, "", 9) == [record]
 
 
 def test_restored_store_gets_back_its_conversations(store, postgres_database_url, tmp_path):
@@ -208,8 +280,7 @@ def test_call_log_keeps_a_record_until_the_sent_log_is_flushed(store, tmp_path):
         assert results[:1] == [True]
 
 
-@pytest.mark.parametrize("may_be_gap", [True, pytest.param(False, marks=ONLY_COPY)])
-def test_usage_of_an_outage_outlasts_the_loss_of_its_disk(store, tmp_path, may_be_gap):
+def test_usage_of_an_outage_is_a_gap_after_the_loss_of_its_disk(store, tmp_path):
     with contextlib.closing(UsageRecorder(store, tmp_path, "node")) as recorder:
         commit_records(recorder)
         with stop_store(store):
@@ -217,4 +288,4 @@ def test_usage_of_an_outage_outlasts_the_loss_of_its_disk(store, tmp_path, may_b
             asyncio.run(recorder.flush_records())
             recorder.close()
     age_heartbeats(store)  # Nothing reads the directory again.
-    assert read_spend(store) == 2 or (may_be_gap and list_gaps(store, None, get_month(time.time())))
+    assert [gap.node for gap in list_gaps(store, None, get_month(time.time()))] == ["node"]

@@ -5,7 +5,7 @@ This module does no I/O, and its caller serializes all calls. See journal/budget
 
 import enum
 import math
-from collections.abc import Collection, Mapping
+from collections.abc import Callable, Collection, Mapping
 from typing import NamedTuple
 
 import msgspec
@@ -61,6 +61,7 @@ class Reservation(msgspec.Struct, eq=False, gc=False):
     `max_amount`, below which a call may still be admitted, and `max_output_tokens` to the scopes' longest answer.
     `min_amount` is the cost of the estimated input and the output limit, and `input_amount` that of the input alone.
     With `is_unknown`, nothing bounds the cost, so `amount` rises to the dearest call of any writer.
+    Any thread may call `wake_waiter`, once a renewal has set the `verdict` or this has become the first waiting one.
     """
 
     accounts: dict[AccountKey, _Account]
@@ -75,6 +76,7 @@ class Reservation(msgspec.Struct, eq=False, gc=False):
     likely_amount: float = math.inf
     max_amount: float = 0.0
     max_output_tokens: int = 0
+    wake_waiter: Callable[[], None] = lambda: None
 
     def is_refused_for_lost_leases(self) -> bool:
         """Return whether the leases of silent writers would have been enough for each of its scopes."""
@@ -134,13 +136,18 @@ class Leases:
                 verdict, reservation.scope = Verdict.WAITING, scope
         reservation.verdict = verdict
         if verdict is Verdict.WAITING:
-            self._waiting[reservation], self.is_urgent = None, True
+            self.is_urgent |= reservation not in self._waiting or self.is_first_waiting(reservation)
+            self._waiting[reservation] = None
         else:
-            self._waiting.pop(reservation, None)
+            self._remove_waiting(reservation)
             if is_offline and verdict is Verdict.GRANTED:
                 _record_overdraft(reservation)
             self._set_held(reservation, verdict is Verdict.GRANTED)
         return verdict
+
+    def is_first_waiting(self, reservation: Reservation) -> bool:
+        """A renewal examines all waiting reservations, so only the first one polls the store."""
+        return next(iter(self._waiting), None) is reservation
 
     def resize_reservation(self, reservation: Reservation, amount: float) -> None:
         if amount > reservation.amount:
@@ -150,7 +157,7 @@ class Leases:
         reservation.amount = amount
 
     def release_reservation(self, reservation: Reservation) -> None:
-        self._waiting.pop(reservation, None)
+        self._remove_waiting(reservation)
         self._set_held(reservation, False)
         for account in reservation.accounts.values():
             self.is_urgent |= account.is_contended
@@ -207,15 +214,16 @@ class Leases:
             if verdicts[key] is Verdict.WAITING:
                 waiting_counts[key] += 1
                 continue
-            del self._waiting[reservation]
+            self._remove_waiting(reservation)
             if verdicts[key] is Verdict.SPENT:
-                reservation.verdict = Verdict.SPENT
                 reservation.max_output_tokens = max(states[key].max_output_tokens for key in verdicts)
                 reservation.max_amount = min(
                     _compute_max_amount(account, states[key])
                     for key, account in reservation.accounts.items()
                     if verdicts[key] is Verdict.SPENT
                 )
+                reservation.verdict = Verdict.SPENT  # Last, because the waiter reads a refusal without the mutex.
+                reservation.wake_waiter()
             else:
                 self._set_held(reservation, True)
                 granted.append(reservation)
@@ -239,6 +247,14 @@ class Leases:
             elif reservation.is_held:
                 self._set_held(reservation, False)
                 self._waiting[reservation] = None
+            reservation.wake_waiter()
+
+    def _remove_waiting(self, reservation: Reservation) -> None:
+        if reservation in self._waiting:
+            was_first = self.is_first_waiting(reservation)
+            del self._waiting[reservation]
+            if was_first and self._waiting:
+                next(iter(self._waiting)).wake_waiter()
 
     def _find_accounts(self, month: str, scopes: Collection[str]) -> dict[AccountKey, _Account]:
         keys = [(month, scope) for scope in scopes if scope in self.limits]

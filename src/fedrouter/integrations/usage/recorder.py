@@ -2,6 +2,7 @@
 
 import asyncio
 import atexit
+import contextlib
 import functools
 import logging
 import math
@@ -30,6 +31,7 @@ from fedrouter.integrations.usage.shipping import ship_log
 from fedrouter.integrations.usage.writer import Writer
 from fedrouter.policy.decision import MAX_COST_WEIGHT
 from fedrouter.router.erasure.log import open_erasure_log
+from fedrouter.router.shared_store.sent_usage import has_missing_usage
 from fedrouter.router.state.retention_clock import get_retention_time
 from fedrouter.supervision import StepSupervisor
 
@@ -149,13 +151,20 @@ class UsageRecorder:
                         reservation.likely_amount, reservation.is_unknown = likely_amount, is_unknown
                         reservation.min_amount, reservation.input_amount = min_amount, input_amount
                     verdict = writer.leases.request_reservation(reservation, time.monotonic(), not writer.can_renew())
-                if verdict is Verdict.GRANTED:
-                    break
+                    if verdict is Verdict.GRANTED:
+                        break
+                    is_first, wake_event = writer.leases.is_first_waiting(reservation), asyncio.Event()
+                    reservation.wake_waiter = functools.partial(_set_event, asyncio.get_running_loop(), wake_event)
                 self._check_admission(writer, reservation, attempt_index > 0, time.monotonic() - start_time)
-                if attempt_index % 2 or not writer.can_renew():
+                if not writer.can_renew():
                     await asyncio.sleep(_ADMISSION_INTERVAL_SECONDS)
+                elif attempt_index == 0 or (is_first and attempt_index % 2 == 0):
+                    if not await _wait_for_event(wake_event, writer.get_backoff_seconds()):
+                        await writer.wait_for_commit(writer.start_commit())
                 else:
-                    await writer.wait_for_commit(writer.start_commit())
+                    await _wait_for_event(
+                        wake_event, _ADMISSION_INTERVAL_SECONDS if is_first else SYNC_INTERVAL_SECONDS
+                    )
                 attempt_index += 1
         except BaseException:
             self.release_budget(reservation)
@@ -346,6 +355,8 @@ class UsageRecorder:
             for files in logs:
                 if files.is_dead:
                     ship_log(store, files)
+        if not writer.may_lease and writer.may_await_resend() and has_missing_usage(store, directory):
+            return  # The store is from a backup, and would lease what this node's earlier workers have spent.
         if not writer.may_lease and (has_earlier_files(directory) or has_lone_usage(store, directory)):
             move_records = functools.partial(self._move_records, self._stop_event)
             threading.Thread(target=move_records, name="fedrouter-migration", daemon=True).start()
@@ -387,6 +398,17 @@ class UsageRecorder:
         self._store.run(leases.update_controller, get_month(now), update_state)
         self.budget_cost_weight = state.get_cost_weight(budget)
         self._spent_point = state.month, recorded_cost + budget - state.spend
+
+
+async def _wait_for_event(event: asyncio.Event, timeout_seconds: float) -> bool:
+    with contextlib.suppress(TimeoutError):
+        await asyncio.wait_for(event.wait(), timeout_seconds)
+    return event.is_set()
+
+
+def _set_event(loop: asyncio.AbstractEventLoop, event: asyncio.Event) -> None:
+    with contextlib.suppress(RuntimeError):  # The loop has been closed.
+        loop.call_soon_threadsafe(event.set)
 
 
 def _check_registration(writer: Writer) -> None:

@@ -35,6 +35,11 @@ _MAX_LOG_DELAY_SECONDS = 0.02
 _MAX_PENDING_COUNT = 200_000
 # For a restored store. That is a prompt cache's hour at 5 requests a second, in 6 MB.
 _MAX_SENT_TURN_COUNT = 20_000
+# Requests cause no renewal for this multiple of the last wait for the leases' lock, so its queue stays short however
+# many writers poll. See journal/bug-lease-lock-times-out.md.
+_RENEWAL_BACKOFF_FACTOR, _MAX_RENEWAL_BACKOFF_SECONDS = 8, 1.0
+# As for a commit, one failure does not count as an outage.
+_MAX_RENEWAL_ATTEMPT_COUNT = 2
 
 _logger = logging.getLogger(__name__)
 
@@ -64,10 +69,11 @@ class Writer:
         self._sent_turns = collections.deque[Turn](maxlen=_MAX_SENT_TURN_COUNT)
         self._sequence = self._shipped_sequence = 0
         self._dropped_sequence = 0  # The last entry that only the log has, or 0.
-        self._is_renewal_due = self._has_renewal_failed = False
+        self._is_renewal_due, self._failed_renewal_count, self._backoff_end_time = False, 0, -math.inf
         self._heartbeat_time, self._start_time = -math.inf, get_time()
         self._confirmed_sequence, self._has_batch_failed = 0, False  # Of the last heartbeat.
-        self._resend_start_time = self._resend_deadline = -math.inf
+        self._resend_start_time = -math.inf
+        self._resend_deadline = math.inf if store.is_shared else -math.inf  # Until the first `_check_restore`.
         self._batch_size = TransactionSize(MAX_BATCH_SIZE)
         self._snapshot_state: object = None
         # A reply that ends before a shared store has its turn lets the conversation change its model. So it outwaits
@@ -106,7 +112,14 @@ class Writer:
             return any(turn.key in keys for entry in self._pending_entries for turn in entry.turns)
 
     def can_renew(self) -> bool:
-        return not (self.is_offline or self._has_renewal_failed)
+        return not self.is_offline and self._failed_renewal_count < _MAX_RENEWAL_ATTEMPT_COUNT
+
+    def get_backoff_seconds(self) -> float:
+        """Return the time until a commit renews the leases for a waiting request."""
+        return max(self._backoff_end_time - time.monotonic(), 0.0)
+
+    def may_await_resend(self) -> bool:
+        return time.monotonic() < self._resend_deadline
 
     def start_commit(self, should_renew: bool = False) -> int:
         """Return a position for `wait_for_commit`."""
@@ -193,10 +206,11 @@ class Writer:
         if error is not None and not was_offline and (error := _run_step(self._ship_entries)) is not None:
             _logger.error("usage waits for the firm store", extra={"error": describe_error(error)})
         self.is_offline = error is not None
-        if not self.is_offline and self.may_lease and (self._is_renewal_due or self.leases.is_urgent):
-            if (error := _run_step(self._renew_leases)) is not None and not self._has_renewal_failed:
+        is_due = self._is_renewal_due or (self.leases.is_urgent and not self.get_backoff_seconds())
+        if not self.is_offline and self.may_lease and is_due:
+            if (error := _run_step(self._renew_leases)) is not None and not self._failed_renewal_count:
                 _logger.error("budget leases cannot be renewed", extra={"error": describe_error(error)})
-            self._has_renewal_failed = error is not None
+            self._failed_renewal_count = 0 if error is None else self._failed_renewal_count + 1
             self.has_renewed |= error is None
 
     def _register_writer(self) -> None:
@@ -259,15 +273,16 @@ class Writer:
             self._resend_start_time = time.monotonic()
             if self._sent_usage:
                 self._sent_usage.append_batch(SentBatch(self.writer_id, loss_sequence=sequence))
-        if sequence and self._sent_usage:
+        if self._sent_usage:
             self._resend_deadline = time.monotonic() + usage.MAX_RESEND_SECONDS
         self._has_batch_failed = False
 
     def _is_resend_pending(self) -> bool:
         """A restored store would lease what is already spent. Each running writer lists its loss within the silence."""
-        if (now := time.monotonic()) >= self._resend_deadline:
+        if not self.may_await_resend():
             return False
-        if now < self._resend_start_time + usage.SILENCE_SECONDS or self._store.run(usage_resending.is_resend_pending):
+        is_early = time.monotonic() < self._resend_start_time + usage.SILENCE_SECONDS
+        if is_early or self._store.run(usage_resending.is_resend_pending):
             return True
         self._resend_deadline = -math.inf
         return False
@@ -302,9 +317,11 @@ class Writer:
 
     def _renew_leases(self) -> None:
         renewal: Renewal | None = None
+        start_time, wait_seconds = time.monotonic(), 0.0
 
         def list_due_keys(signals: Collection[leases.Signal]) -> list[leases.AccountKey]:
-            nonlocal renewal
+            nonlocal renewal, wait_seconds
+            wait_seconds = time.monotonic() - start_time
             with self.mutex:
                 if renewal is not None:  # The store repeats a transaction that was rolled back.
                     self.leases.finish_renewal(renewal, is_committed=False)
@@ -323,6 +340,9 @@ class Writer:
                 self._store.run(leases.renew_leases, self.writer_id, list_due_keys, decide_leases)
             is_committed = True
         finally:
+            backoff_seconds = min(_RENEWAL_BACKOFF_FACTOR * wait_seconds, _MAX_RENEWAL_BACKOFF_SECONDS)
+            if self.has_renewed:  # The first wait includes the check of the schema.
+                self._backoff_end_time = time.monotonic() + backoff_seconds
             if renewal is not None:
                 with self.mutex:
                     self.leases.finish_renewal(renewal, is_committed)

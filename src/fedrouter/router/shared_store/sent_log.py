@@ -12,7 +12,7 @@ import os
 import secrets
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from io import FileIO
 from pathlib import Path
 from typing import NamedTuple
@@ -143,6 +143,19 @@ def send_missing_lines(store: FirmStore, directory: Path, send_lines: LineSender
     for stream_id, files in itertools.groupby(all_files, lambda file: file.stream_id):
         with contextlib.suppress(BlockingIOError):  # A paused writer must not hold up the other streams.
             _send_stream(store, list(files), offsets.get(stream_id, 0), send_lines)
+
+
+def read_unchecked_pages(store: FirmStore, directory: Path) -> Iterator[list[bytes]]:
+    """Yield the lines beyond the store's positions, which the follower has yet to compare with the store."""
+    all_files = list_sent_files(directory)
+    offsets = store.run(sent_logs.get_offsets, {file.stream_id for file in all_files}) if all_files else {}
+    for file in all_files:
+        with contextlib.suppress(BlockingIOError, FileNotFoundError):
+            offset = max(offsets.get(file.stream_id, 0), file.offset)
+            end_offset = file.offset + file.path.stat().st_size
+            while offset < end_offset and (page := _read_page(file, offset)):
+                yield page[0]
+                offset += sum(map(len, page[0]))
 
 
 def _send_stream(store: FirmStore, files: list[SentFile], offset: int, send_lines: LineSender) -> None:

@@ -21,6 +21,7 @@ from fedrouter.router.shared_store.sent_log import (
     USAGE_DIRECTORY_NAME,
     SentLog,
     list_sent_files,
+    read_unchecked_pages,
     send_missing_lines,
 )
 from fedrouter.router.state.locks import hold_lock
@@ -120,6 +121,12 @@ def send_missing_usage(store: FirmStore, data_directory: Path, node: str) -> Non
     send_missing_lines(store, data_directory / USAGE_DIRECTORY_NAME, functools.partial(_send_lines, store, node))
 
 
+def has_missing_usage(store: FirmStore, data_directory: Path) -> bool:
+    """Return whether the store lacks records that `send_missing_usage` has yet to send."""
+    pages = read_unchecked_pages(store, data_directory / USAGE_DIRECTORY_NAME)
+    return any(_find_missing_ids(store, _decode_lines(lines)) for lines in pages)
+
+
 def redact_sent_usage(data_directory: Path, entry: ErasureEntry) -> int:
     """Remove the labels of `entry` in place, and return the number of records that had one."""
     erased_set, record_count = ErasedSet([entry]), 0
@@ -139,13 +146,21 @@ def redact_sent_usage(data_directory: Path, entry: ErasureEntry) -> int:
     return record_count
 
 
-def _send_lines(store: FirmStore, node: str, lines: list[bytes], write_time: float, is_complete: bool) -> bool:
+def _decode_lines(lines: list[bytes]) -> list[SentBatch | None]:
     batches: list[SentBatch | None] = [None] * len(lines)
     for index, line in enumerate(lines):
         with contextlib.suppress(ValueError):  # A power loss can leave zeros.
             batches[index] = _decode_batch(line)
+    return batches
+
+
+def _find_missing_ids(store: FirmStore, batches: list[SentBatch | None]) -> set[str]:
     records = [record for batch in batches if batch for record in batch.records]
-    missing_ids = store.run(usage_resending.find_missing_ids, records)
+    return store.run(usage_resending.find_missing_ids, records)
+
+
+def _send_lines(store: FirmStore, node: str, lines: list[bytes], write_time: float, is_complete: bool) -> bool:
+    missing_ids = _find_missing_ids(store, batches := _decode_lines(lines))
     if turns := [turn for batch in batches if batch for turn in batch.turns]:
         with contextlib.suppress(RejectedValueError):  # The store has never had it.
             store.run(conversations.add_missing_turns, turns)
