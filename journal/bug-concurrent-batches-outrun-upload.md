@@ -14,6 +14,6 @@ because callers would time out and send their batches again.
 That alone still lost 24 s on the tester's script, probably because the first seconds ran at the assumed rate, and only a fifth of
 the uploader's time went to their backlog. So the rate also falls with the square of an upload's duration beyond 1 s. The script then lost 0.0 s.
 
-**Cost.** Callers beyond the store's rate now get 503. While an outage's backlog drains, a worker's batches can fall to 2,048 rows a second.
+**Cost.** Callers beyond the store's rate now get 503. During a backlog, a worker's batches can fall to 2,048 rows a second, but [not after an outage](bug-batches-refused-after-an-outage.md).
 
 **Tests.** `test_any_number_of_callers_gets_the_stores_rate` and `test_backlog_lowers_the_rate_until_an_upload_is_short_again`.

@@ -256,8 +256,7 @@ class DecisionEngine:
         if not row_count:
             yield batch, [b"[]"]
             return
-        if self._settings.store.is_shared:
-            self._batch_pacer.rate = self._state.get_word(STORE_BATCH_RATE)
+        self._read_batch_rate()
         rows, id_parts = self._record_decisions(table, parameters, contexts, decisions, queries, row_count), []
         for part in self.token_encoder.encode_ids(rows):
             id_parts.append(part)
@@ -298,8 +297,13 @@ class DecisionEngine:
 
     def check_batch_backlog(self) -> None:
         """A server calls this before a batch. A thread's batch waits in `flush_batch` instead."""
+        self._read_batch_rate()
         if self._batch_pacer.is_behind():
             raise RetryLaterError("the firm store has yet to take the audit records of earlier batches", "overloaded")
+
+    def _read_batch_rate(self) -> None:
+        if self._settings.store.is_shared:
+            self._batch_pacer.set_rate(self._state.get_word(STORE_BATCH_RATE))
 
     def close(self) -> None:
         self.audit_writer.close()

@@ -56,3 +56,25 @@ def test_backlog_lowers_the_rate_until_an_upload_is_short_again(monkeypatch):
         pacer.finish_upload(True)
         final_rates.append(rates[-1])
     assert final_rates == pytest.approx([81_920, 81_920 / 16, 81_920], rel=0.01)
+
+
+def test_backlog_of_an_outage_leaves_batches_half_of_the_stores_rate(monkeypatch):
+    """The last backlog has no outage before it."""
+    monkeypatch.setattr(pacing, "time", SimpleNamespace(monotonic=lambda: 0.0))
+    pacer, final_rates = pacing.UploadPacer((rates := []).append), []
+    pacer.record_outage()
+    for chunk_count in 1000, 100, 20, 100:
+        for _ in range(chunk_count):
+            pacer.record_chunk("stream", 4096, -0.04)
+        pacer.finish_upload(True)
+        final_rates.append(rates[-1])
+    assert rates[0] == 0 and final_rates == pytest.approx([51_200, 51_200, 81_920, 81_920 / 16], rel=0.01)
+
+
+@pytest.mark.parametrize(("rate", "is_behind"), [(1000, True), (4096, True), (40_000, False), (0, False)])
+def test_batch_at_a_low_rate_drains_at_a_later_higher_one(monkeypatch, rate, is_behind):
+    monkeypatch.setattr(pacing, "time", SimpleNamespace(monotonic=lambda: 0.0))
+    (pacer := pacing.BatchPacer()).set_rate(2048)
+    pacer.reserve_rows(50_000)
+    pacer.set_rate(rate)
+    assert pacer.is_behind() == is_behind

@@ -150,7 +150,7 @@ class StoreFollower:
             state = self._store.run(controls.poll_store, report, self._start_time_ms)
         except Exception:
             self._is_reachable, self._has_had_outage = False, True
-            self._set_word(STORE_BATCH_RATE, 0)
+            self._pacer.record_outage()
             raise
         if self._stop_event.is_set():
             return

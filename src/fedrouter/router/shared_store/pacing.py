@@ -5,6 +5,8 @@ from collections.abc import Callable
 
 # The rest of the uploader's time is for single queries, and for a backlog.
 _BATCH_SHARE = 0.8
+# The batches' share while the backlog of an outage drains, which then takes at most twice as long as without them.
+_RECOVERY_SHARE = 0.5
 # An upload starts each second, so without a backlog it takes less than this.
 _MAX_UPLOAD_SECONDS = 1.0
 _BURST_SECONDS, MAX_DELAY_SECONDS = 0.5, 2.0
@@ -25,6 +27,7 @@ class UploadPacer:
         self._stream_ids: set[str] = set()  # Those with a large chunk in the current upload.
         self._may_join_chunks = False
         self._upload_seconds = self._last_upload_seconds = 0.0  # Of the large chunks.
+        self._is_recovering = False  # No upload has been short since an outage.
 
     def count_chunks(self, chunk_row_count: int) -> int:
         """Return the number of chunks for the next transaction. After a slow or failed one, it is 1."""
@@ -41,8 +44,13 @@ class UploadPacer:
             self._stream_count = max(self._stream_count, len(self._stream_ids))
             self._publish_rate(self._compute_rate())
 
+    def record_outage(self) -> None:
+        self._is_recovering = True
+        self._publish_rate(0)
+
     def finish_upload(self, is_successful: bool) -> None:
         """A store that is down slows no batch."""
+        self._is_recovering &= not is_successful or self._upload_seconds > _MAX_UPLOAD_SECONDS
         self._stream_count, self._stream_ids = len(self._stream_ids) or self._stream_count, set()
         self._upload_seconds, self._last_upload_seconds = 0.0, self._upload_seconds
         self._may_join_chunks &= is_successful
@@ -51,7 +59,7 @@ class UploadPacer:
     def _compute_rate(self) -> int:
         """A long upload shows a backlog, which lowers the rate. At the lowest, batches still fill measured chunks."""
         seconds = max(self._upload_seconds, self._last_upload_seconds, _MAX_UPLOAD_SECONDS)
-        share = _BATCH_SHARE * (_MAX_UPLOAD_SECONDS / seconds) ** 2
+        share = max(_BATCH_SHARE * (_MAX_UPLOAD_SECONDS / seconds) ** 2, _RECOVERY_SHARE * self._is_recovering)
         return max(int(share * self._row_count / self._seconds / self._stream_count), 2 * _MIN_CHUNK_ROW_COUNT)
 
 
@@ -61,6 +69,13 @@ class BatchPacer:
     def __init__(self) -> None:
         self.rate = 0
         self._end_time = 0.0  # When the store will have the batches so far.
+
+    def set_rate(self, rate: int) -> None:
+        """The batches so far drain at a higher `rate` too, and at once without a limit."""
+        if self.rate and not 0 < rate <= self.rate:
+            now = time.monotonic()
+            self._end_time = now + (self._end_time - now) * self.rate / rate if rate else now
+        self.rate = rate
 
     def reserve_rows(self, row_count: int) -> float:
         """Return the seconds until the store has all but a burst of the batches so far."""
