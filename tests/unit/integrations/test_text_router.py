@@ -200,6 +200,15 @@ def test_concurrent_answers_of_a_record_length_stay_within_a_budget(open_text_ro
     assert sum(routing.record_usage(attempt, answer).cost for routing, attempt in calls) <= 0.101
 
 
+@pytest.mark.xfail(strict=True, raises=RetryLaterError, reason="each call without an output limit reserves its bound")
+def test_short_answers_without_an_output_limit_run_together_under_a_small_budget(open_text_router):
+    (text_router := open_text_router(1)).usage.set_firm_budget(0.5)
+    (answer := Answer(CHAT_API)).usage.read_usage({"prompt_tokens": 750, "completion_tokens": 500})
+    with mock.patch.object(recorder_module, "_ADMISSION_TIMEOUT_SECONDS", 1):
+        calls = [start_turn(text_router, MESSAGES) for _ in range(32)]
+    assert sum(routing.record_usage(attempt, answer).cost for routing, attempt in calls) == pytest.approx(0.04)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the provider never states the count")
 def test_cancelled_call_with_digits_counts_at_the_providers_tokens(open_text_router):
     """Some providers count a token for each digit."""
