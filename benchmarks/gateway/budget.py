@@ -1,6 +1,6 @@
 """The budget controller over simulated months of drifting, bursty traffic, against the best fixed weight in hindsight.
 
-Usage: python -m benchmarks.gateway.budget [--seeds 100 120] [--set reserve_seconds=0 ...]
+Usage: python -m benchmarks.gateway.budget [--seeds 100 120] [--prompt-factor 50] [--set reserve_seconds=0 ...]
 
 Each month starts without any history. Its budget is what one fixed weight spends on that month's requests, so that
 weight has the highest quality within the budget. The controller sees only the count and the cost of past requests.
@@ -16,6 +16,8 @@ from typing import NamedTuple
 import numpy as np
 
 from fedrouter.integrations.usage.budget import BudgetState, ControllerSettings, update_budget_state
+from fedrouter.policy.decision import apply_defaults
+from fedrouter.policy.table.reference import compute_loss_thresholds
 from fedrouter.simulation.world import create_world
 
 FIRM_COUNT = 4
@@ -32,10 +34,20 @@ class Traffic(NamedTuple):
     quality: np.ndarray
     expected_cost: np.ndarray
     cost: np.ndarray
+    answer_share: float = 1.0  # Of a cost. At 1, the limit for long prompts excludes no choice.
+
+    def add_prompts(self, factor):
+        """Multiply each cost by `factor`, all of the increase being the prompt's."""
+        return self._replace(
+            expected_cost=factor * self.expected_cost, cost=factor * self.cost, answer_share=1 / factor
+        )
 
     def route_rows(self, rows, cost_weight):
         """Return the sums of quality and cost."""
-        models = (self.quality[rows] - cost_weight * self.expected_cost[rows]).argmax(axis=1)
+        quality, weighted_costs = self.quality[rows], cost_weight * self.expected_cost[rows]
+        max_loss = np.array(apply_defaults(cost_weight, None)[2])
+        thresholds = compute_loss_thresholds(quality, self.answer_share * weighted_costs, max_loss)
+        models = np.where(quality >= thresholds, quality - weighted_costs, -np.inf).argmax(axis=1)
         indices = np.arange(len(models)), models
         return self.quality[rows][indices].sum(), self.cost[rows][indices].sum()
 
@@ -75,9 +87,9 @@ def run_month(traffic, budget, settings):
     return quality, spend
 
 
-def measure_month(run_controller, request_count, drift, seed):
+def measure_month(run_controller, request_count, drift, prompt_factor, seed):
     """Return, for each budget, the shares of the budget and of the fixed weight's quality."""
-    traffic, results = create_traffic(seed, request_count, drift), []
+    traffic, results = create_traffic(seed, request_count, drift).add_prompts(prompt_factor), []
     for weight in FIXED_WEIGHTS:
         best_quality, budget = traffic.route_rows(slice(None), weight)
         quality, spend = run_controller(traffic, float(budget))
@@ -90,6 +102,7 @@ def create_parser(description):
     parser.add_argument("--seeds", type=int, nargs=2, default=(100, 120), help="A range. Tuning: 200 to 800.")
     parser.add_argument("--requests", type=int, nargs="+", default=(3_000, 100_000), help="Per month.")
     parser.add_argument("--drifts", type=float, nargs="+", default=(0, 0.5, 1))
+    parser.add_argument("--prompt-factor", type=float, default=1, help="Long prompts multiply each cost by this.")
     parser.add_argument("--workers", type=int, default=3)
     return parser
 
@@ -97,7 +110,7 @@ def create_parser(description):
 def report_controller(run_controller, arguments):
     with ProcessPoolExecutor(arguments.workers) as executor:
         for request_count, drift in itertools.product(arguments.requests, arguments.drifts):
-            measure = functools.partial(measure_month, run_controller, request_count, drift)
+            measure = functools.partial(measure_month, run_controller, request_count, drift, arguments.prompt_factor)
             spend, quality = np.array(list(executor.map(measure, range(*arguments.seeds)))).T
             print(
                 f"requests={request_count} drift={drift} months={spend.size}",

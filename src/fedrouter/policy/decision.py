@@ -11,6 +11,8 @@ DEFAULT_COST_WEIGHT = 10.0
 # The quality that a prompt's length may cost against the bare question. See journal/quality-loss-limit.md.
 DEFAULT_MAX_LENGTH_LOSS = 0.05
 NO_QUALITY_LOSS_LIMIT = 1.0
+# From this weight on, the limit for long prompts excludes no model.
+UNLIMITED_COST_WEIGHT = DEFAULT_COST_WEIGHT * NO_QUALITY_LOSS_LIMIT / DEFAULT_MAX_LENGTH_LOSS
 MAX_COST_WEIGHT = 1e12
 MAX_INPUT_TOKENS = 2**31 - 1
 # A `cached_tokens` that the request does not give.

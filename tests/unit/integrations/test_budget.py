@@ -456,6 +456,14 @@ def test_tight_budget_holds_when_traffic_exceeds_the_early_rate():
     assert run_month(traffic, budget, ControllerSettings())[1] <= 1.002 * budget
 
 
+@pytest.mark.parametrize("cost_weight", [10, 30])
+def test_budget_holds_behind_long_prompts_whose_limit_needs_a_high_weight(cost_weight):
+    traffic = create_traffic(seed=1, request_count=3000, drift=0.5).add_prompts(50)
+    best_quality, budget = traffic.route_rows(slice(None), cost_weight)
+    quality, spend = run_month(traffic, float(budget), ControllerSettings())
+    assert spend <= budget and quality >= 0.9 * best_quality
+
+
 def test_budget_far_above_the_spend_has_weight_zero():
     state = BudgetState()
     for count in range(100):

@@ -6,7 +6,7 @@ from datetime import datetime, timedelta
 import msgspec
 
 from fedrouter.formats.usage import get_month
-from fedrouter.policy.decision import MAX_COST_WEIGHT
+from fedrouter.policy.decision import MAX_COST_WEIGHT, UNLIMITED_COST_WEIGHT
 
 _DAY_SECONDS = 86_400.0
 # This limits integral windup. At this value, a request of the planned cost loses the whole range of quality.
@@ -86,5 +86,8 @@ def update_budget_state(
             factor, offset = math.exp(min(max(step, -1.0), 1.0)), settings.weight_offset
             relative_weight = min(max((relative_weight + offset) * factor - offset, 0.0), _MAX_RELATIVE_WEIGHT)
         is_binding = spend * planned_count > _MIN_PLAN_SHARE * remaining_budget * request_count
-        weight = min(relative_weight * planned_count / remaining_budget, MAX_COST_WEIGHT / 2) if is_binding else 0.0
+        # The limit for long prompts follows the absolute weight. The second term makes it at least relative_weight**2,
+        # so that it can reach 1 at any planned cost. See journal/bug-budget-cannot-steer-long-prompts.md.
+        weight = relative_weight * max(planned_count / remaining_budget, relative_weight * UNLIMITED_COST_WEIGHT)
+        weight = min(weight, MAX_COST_WEIGHT / 2) if is_binding else 0.0
     return BudgetState(month, now, request_count, spend, recent_count, recent_seconds, weight, relative_weight, budget)
