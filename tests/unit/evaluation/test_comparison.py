@@ -11,6 +11,7 @@ from fedrouter.client.evaluation.comparison import compare_routers, hold_out_row
 from fedrouter.client.evaluation.cost_weight import recommend_cost_weight
 from fedrouter.client.evaluation.estimator import OutcomeEstimator
 from fedrouter.client.logs import open_log
+from fedrouter.embedders.loading import DEFAULT_EMBEDDER
 from fedrouter.errors import InvalidInputError, InvalidLogError
 from fedrouter.formats.federation import PriceChange
 from fedrouter.formats.table import ModelChange, TableData
@@ -141,6 +142,23 @@ def test_recommended_weight_has_its_predicted_cost_on_a_node_behind_long_prompts
         return estimates.cost[indices, list(map(MODELS.index, models))].mean()
 
     outcome = recommend_cost_weight(table.data, rows, compute_cost(10), None)
+    assert outcome.expected_cost == pytest.approx(compute_cost(outcome.cost_weight), rel=0.001)
+
+
+@pytest.mark.parametrize("has_embedder", [False, True])
+def test_recommended_weight_allows_for_the_length_of_a_text_request_if_the_log_has_no_tokens(data, has_embedder):
+    table = change_table(add_input_costs(TABLE), typical_input_tokens=30_000, has_assumed_split=0)
+    header = msgspec.structs.replace(table.header, embedder=DEFAULT_EMBEDDER if has_embedder else None)
+    rows, indices = replace(data.rows.select(slice(2000)), input_tokens=np.zeros(2000, np.int64)), np.arange(2000)
+    costs = rows.compute_estimates(table).cost
+    rows = replace(rows, cost=costs[indices, rows.model_indices].astype(float))
+
+    def compute_cost(cost_weight):
+        queries, input_tokens = rows.queries.astype(np.float32), 30_000 if has_embedder else None
+        models = RoutingTable(table).route_batch(queries, cost_weight, input_tokens=input_tokens).models
+        return costs[indices, list(map(MODELS.index, models))].mean()
+
+    outcome = recommend_cost_weight(replace(table, header=header), rows, compute_cost(10), None)
     assert outcome.expected_cost == pytest.approx(compute_cost(outcome.cost_weight), rel=0.001)
 
 
