@@ -1,4 +1,4 @@
-# Dollars alone misprice an untried model with long answers (open)
+# Dollars alone misprice an untried model with long answers (inherent)
 
 **Found by** an independent tester.
 
@@ -10,4 +10,4 @@
 
 **Cost.** None of its own.
 
-**Test.** `test_dollars_of_long_prompts_price_an_untried_model_with_long_answers` (`xfail`).
+**Test.** `test_long_prompts_do_not_underprice_an_untried_model_with_long_answers`. The limit was judged [inherent](cost-limits.md).

@@ -36,6 +36,10 @@ their uploads have the same distribution. So do those of a topic where a quarter
 The first version of the test on real processes met this limit: two subjects at a cosine of about 0.55 passed for one, and 0.55 was given as 0.64. That test now has subjects further
 apart. It also prompted the rule that a single subject is no wider than the median region, which changes nothing in the table above.
 
+**Verdict** of an independent tester (a model), who did not write the argument: **not agreed, so the known issue stays.** The uploads are equal, but only because the client has merged the two subjects.
+If their embeddings differ, as at a cosine of 0.55, the client's log tells the histories apart, and it could upload two centroids or record the spread. If they do not differ, `min_quality` concerns the mean of similar queries, and 0.75 is right in both.
+Only a subject with too few queries for the privacy floors is hidden for good, and the issue is not limited to those.
+
 ## Does the first fix overshoot?
 
 It also gives every choice a margin of one standard deviation without samples. That protects neither `min_quality`, which has its own bound, nor thin regions,

@@ -6,8 +6,8 @@
 
 **Cause.** The same log arises from bills at the stated prices for requests of twice the length.
 
-**Fix.** `create_blend` restates the costs of a model with both `prices` and `paid_shares`, which says what the logged dollars are. Without that statement the bug is open: the blend takes the dollars for bills, which is the higher cost. Choosing by the prior on lengths would halve the costs of a firm with long requests. See [bill-model.md](bill-model.md).
+**Fix.** `create_blend` restates the costs of a model with both `prices` and `paid_shares`, which says what the logged dollars are. Without that statement the limit is [inherent](cost-limits.md): the blend takes the dollars for bills, which is the higher cost. Choosing by the prior on lengths would halve the costs of a firm with long requests. See [bill-model.md](bill-model.md).
 
 **Cost.** None of its own.
 
-**Test.** `test_dollars_at_list_prices_keep_one_stated_discount_on_all_models`, whose case without `paid_shares` is an `xfail`.
+**Test.** `test_dollars_at_list_prices_count_as_bills_unless_paid_shares_are_stated`.

@@ -135,11 +135,11 @@ def test_lone_stalled_call_is_hedged_without_an_open_circuit(timeout_seconds, ex
     assert [call.needs_hedge((), timeout_seconds, expected_seconds + offset) for offset in (-1, 0)] == [False, True]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="until its timeout, a hang equals a slow answer")
-def test_lone_tool_result_leaves_a_hanging_model_before_its_timeout():
+def test_lone_tool_result_stays_with_a_silent_model_until_its_timeout():
+    """Until then, a hang equals a slow answer."""
     call = (detector := StallDetector()).start_call("a", True, 0)
     call.is_held = True
-    assert detector.take_stalled_calls(599) == [call] and call.needs_hedge((), 600, 599)
+    assert detector.take_stalled_calls(599) == [call] and not call.needs_hedge((), 600, 599)
 
 
 @pytest.mark.parametrize(

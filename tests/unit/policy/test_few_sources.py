@@ -290,11 +290,12 @@ def test_model_without_a_list_price_whose_sources_all_have_discounts_is_provisio
     assert table.data.header.provisional_models == ("middle",)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the uploads equal those of shorter answers")
-def test_discount_that_all_sources_have_on_one_model_alone_is_not_its_price(cooperative):
+def test_discount_that_all_sources_have_on_one_model_alone_gives_their_bills_and_moves_no_other_cost(cooperative):
+    """The uploads equal those of requests with half the tokens."""
     summaries = [change_model(entry, cost_factor=0.5) for entry in create_summaries(cooperative, 10, firm_count=30)]
-    table, _ = build_with_flags(summaries, LISTED_MODELS)
-    assert table.estimate_models(None)["middle"].cost == pytest.approx(PRICES[1], rel=0.04)
+    table, flags = build_with_flags(summaries, LISTED_MODELS)
+    costs = [estimate.cost for estimate in table.estimate_models(None).values()]
+    assert costs == pytest.approx(np.multiply(PRICES, [1, 0.5, 1]), rel=0.04) and not flags
 
 
 def test_two_firms_that_mark_their_rows_as_routed_remove_no_margin():

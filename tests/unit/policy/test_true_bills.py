@@ -224,21 +224,14 @@ def test_short_prompts_with_other_answers_keep_the_input_price(table, answer_fac
     )
 
 
-@pytest.mark.parametrize(
-    "paid_share",
-    [
-        1,
-        pytest.param(
-            None, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="equals longer requests")
-        ),
-    ],
-)
-def test_dollars_at_list_prices_keep_one_stated_discount_on_all_models(table, tmp_path, paid_share):
+@pytest.mark.parametrize(("paid_share", "cost_factor"), [(1, 0.5), (None, 1)])
+def test_dollars_at_list_prices_count_as_bills_unless_paid_shares_are_stated(table, tmp_path, paid_share, cost_factor):
+    """Without `paid_shares`, the log equals that of bills at the stated prices, for requests of twice the length."""
     path = remove_tokens(create_log(10)).write_parquet(tmp_path / "log.parquet")
     lines = [f"{name} = {paid_share}" for name in NAMES if paid_share]
     (tmp_path / "log.toml").write_text("\n".join(["[paid_shares]", *lines]))
     blend = create_blend(open_log(path, tmp_path / "log.toml"), table, prices=scale_prices(0.5))
-    assert get_costs(table.apply_blend(blend), None) == pytest.approx(LIST_COSTS / 2, rel=0.1)
+    assert get_costs(table.apply_blend(blend), None) == pytest.approx(cost_factor * LIST_COSTS, rel=0.1)
 
 
 @pytest.mark.parametrize("has_tokens", [True, False])
@@ -261,13 +254,17 @@ def test_surcharge_on_a_few_long_prompts_enters_the_mean_cost(table):
     assert get_costs(blend_log(table, log), None) == pytest.approx(mean_bills, rel=0.1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the dollars equal those of longer answers")
-def test_dollars_of_long_prompts_price_an_untried_model_with_long_answers():
+def test_long_prompts_do_not_underprice_an_untried_model_with_long_answers():
+    """Without `input_tokens`, the dollars equal those of prompts and answers that are both 6.4 times as long."""
     table = build_from_logs(create_log(seed, length_factors=[1, 1, 1, 4]) for seed in range(6))
     log = create_log(10, models=NAMES[:3])
     extra_costs = 9 * log.input_tokens * LIST_PRICES[np.searchsorted(NAMES, log.model), 0] / 1e6
-    blended = blend_log(table, remove_tokens(log.replace_columns(cost=log.cost + extra_costs)))
-    assert get_costs(blended, None)[3] == pytest.approx(LIST_PRICES[3] @ [0.03, 0, 0.002], rel=TOLERANCE)
+    log = log.replace_columns(cost=log.cost + extra_costs, input_tokens=10 * log.input_tokens, output_tokens=-1)
+    true_cost, scaled_cost = LIST_PRICES[3] @ [0.03, 0, 0.002], 6.4 * LIST_PRICES[3] @ [0.003, 0, 0.002]
+    costs = get_costs(blend_log(table, remove_tokens(log)), None)
+    assert costs[:3] == pytest.approx(6.4 * LIST_COSTS[:3], rel=TOLERANCE)
+    assert true_cost <= costs[3] <= (1 + TOLERANCE) * scaled_cost
+    assert get_costs(blend_log(table, log), None)[3] == pytest.approx(true_cost, rel=TOLERANCE)
 
 
 def test_dollar_sums_price_the_topics_that_no_token_sum_has():
