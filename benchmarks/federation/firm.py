@@ -143,10 +143,9 @@ async def follow_rounds(plan, firm, node, client, url, first_times):
         await wait_until(lambda: len(list_blends(client)) >= len(ROUND_NAMES))
         await asyncio.sleep(FINAL_LOAD_SECONDS)
         load.cancel()
+        options = {"input_tokens": queries.input_tokens, "max_quality_loss": 1}
         choices = [
-            get_model_indices(
-                (await router.route_text_batch(queries.texts, w, input_tokens=queries.input_tokens)).models
-            )
+            get_model_indices((await router.route_text_batch(queries.texts, w, **options)).models)
             for w in FRONTIER_COST_WEIGHTS
         ]
     return samples, score_choices(np.stack(choices), attach_embeddings(queries))
