@@ -55,4 +55,5 @@ Every node already sends its time with each poll, at least once a minute, so the
 A poll counts only if it is recent by both the wall clock and the uptime. The wall clock drops polls from before a downtime or a step forward, and the uptime drops those from before a step back.
 The nodes never date a price; they only refuse one, and `--confirm` overrules that. They move a seal only forward, which is the safe side: a backdated price then needs `--confirm`.
 
-With no polling node, a wrong clock and a right one give the coordinator the same bytes. The two tests had no node while they were expected to fail, and now have some.
+With no polling node, one machine's wrong clock and a right one give the coordinator the same bytes at an undated price. That does not hold for a seal: uploads and `round close` carry their
+senders' times, which the store does not keep. That case is open, and no fix was tried (`test_seal_under_a_slow_clock_has_the_time_of_its_senders_without_any_node`).

@@ -149,6 +149,17 @@ def test_price_is_not_misdated_by_one_machine_that_started_with_a_wrong_clock(
         assert admin.set_model_price("a", 0.5, start_ms).models[0].price_changes[-1].effective_time_ms == start_ms
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: only the nodes' clocks date a seal")
+def test_seal_under_a_slow_clock_has_the_time_of_its_senders_without_any_node(tmp_path, set_clock_offset):
+    set_clock_offset(-2 * DAY_MS)
+    with run_coordinator(tmp_path / "coordinator") as coordinator:
+        admin, start_ms = coordinator.admin, get_time_ms()
+        admin.add_firm("x", 100)
+        round_id = admin.open_round().round_id
+        admin.seal_round(round_id)
+        assert admin.get_round(round_id).sealed_ms - start_ms >= 0
+
+
 def record_node_clocks(driver, *offsets_ms, member="x"):
     polls = [
         nodes.NodePoll(member, "", str(index), "digest", None, driver.now_ms, node_time_ms=driver.now_ms + offset_ms)
