@@ -10,8 +10,8 @@ output tokens. Before [such calls reserved a bound](bug-long-answers-exceed-budg
 | 5 USD | 18 answers. 14 requests got 503 `budget_reserved` after 60 s, with under 4% of the budget spent |
 | 20 USD | All answered within 31 s |
 | 100 USD | All answered within 11 s |
-| 5 USD, 6 requests, store down | 3 got 503 `usage_failed` |
-| 20 USD, 6 requests, store down | All answered within 31 s |
+| 5 USD, 6 requests, store down | All answered within 31 s in two runs. In a third, 3 got 503 `usage_failed` |
+| 20 or 100 USD, 6 requests, store down | All answered within 31 s |
 
 **Cause.** Each call reserves 131,072 output tokens, 175 times what it cost here.
 

@@ -1,7 +1,5 @@
 """The keys of the firm's decision IDs. Only a shared store holds them."""
 
-from collections.abc import Collection
-
 from sqlalchemy import Boolean, Column, Connection, LargeBinary, Table, Text, insert, inspect, select, update
 
 from fedrouter.firm_store import erasures
@@ -27,8 +25,8 @@ def list_key_ids(connection: Connection) -> set[str]:
 
 
 @TOPIC.procedure("read", LONG_TIMEOUT_SECONDS)
-def load_decision_keys(connection: Connection, known_ids: Collection[str] = ()) -> list[KeyTree]:
-    statement = select(_trees.c.content).where(_trees.c.key_id.not_in(known_ids)).order_by(_trees.c.key_id)
+def load_decision_keys(connection: Connection) -> list[KeyTree]:
+    statement = select(_trees.c.content).order_by(_trees.c.key_id)
     return list(map(decode_key_tree, connection.scalars(statement)))
 
 

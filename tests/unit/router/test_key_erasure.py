@@ -14,6 +14,7 @@ from fedrouter.formats.key_tree import ERASED_SEED, SEED_SIZE, KeyTree, encode_k
 from fedrouter.router.audit.reader import parse_decision_id
 from fedrouter.router.erasure.log import append_erasures
 from fedrouter.router.feedback import decision_ids
+from fedrouter.router.feedback.decryption import TokenDecryptor
 from fedrouter.router.feedback.key_directory import KeyDirectory
 from tests.support.cluster import run_command, wait_until
 from tests.support.routing import create_embeddings, list_readable_ids, read_feedback_rows
@@ -147,3 +148,13 @@ def test_erasure_deletes_a_damaged_key_and_the_temporary_file_of_a_killed_write(
     damaged_path.write_bytes(damaged_path.read_bytes()[:-1])
     directory.redact_records(create_erasure_entry({"client": ["Acme"]}))
     assert list(path.parent.iterdir()) == [path]
+
+
+def test_process_with_a_key_from_before_an_erasure_knows_a_later_id_as_erased(open_router, tmp_path):
+    router = open_router()
+    decryptor, embedding = TokenDecryptor(router.settings), create_embeddings(1)[0]
+    assert decryptor.decrypt_token(*parse_decision_id(router.route(embedding, client="Acme").decision_id))
+    router.close()
+    run_command("client", "erase", "--data-directory", tmp_path / "data", "--client=Acme")
+    with pytest.raises(NotFoundError, match="was erased"):
+        decryptor.decrypt_token(*parse_decision_id(open_router().route(embedding, client="Acme").decision_id))

@@ -27,14 +27,15 @@ class TokenDecryptor:
         """Return None if no key fits, and raise NotFoundError for an erased ID. This can wait for the disk or store."""
         if record := decrypt_token(self._keys.values(), stream_id, sequence, token):
             return record
-        keys = self._directory.load_keys(self._keys) + self._secret_keys
+        # Also the known keys, because one from before an erasure does not fit a later ID with the erased label.
+        keys = self._directory.load_keys() + self._secret_keys
         if self._secret:
             keys += map(derive_key_tree, derive_earlier_keys(self._secret))
         if record := decrypt_token(self._add_keys(keys), stream_id, sequence, token):
             return record
         if (shared_keys := self._shared_keys) is None:
             try:
-                shared_keys = self._store.run(load_decision_keys, list(self._keys))
+                shared_keys = self._store.run(load_decision_keys)
             except FedRouterError as error:
                 shared_keys = error
             self._shared_keys = shared_keys
@@ -44,5 +45,5 @@ class TokenDecryptor:
 
     def _add_keys(self, keys: list[KeyTree]) -> list[KeyTree]:
         """Return all keys, because another thread may have added one since the caller's last attempt."""
-        self._keys = all_keys = self._keys | {key.key_id: key for key in keys if key.key_id not in self._keys}
+        self._keys = all_keys = self._keys | {key.key_id: key for key in keys}
         return list(all_keys.values())
