@@ -34,7 +34,19 @@ The command is in `tests/faults/README.md`. Both runs had `--busy-machine`, on 3
 | 420 | 385 | 301 | 2,024 and 2,742 | No violation, once the checker had the two excuses above |
 | 450 | 396 | 289 | 1,957 and 2,763 | Short of the load, with 4,947 refusals for overload. 16 requests of limited keys got `usage_failed` without a fault |
 
-The first five of those 16 had waited 60 s for their budget, and a renewal had just timed out on the leases' lock. A renewal examines each waiting request while it
-holds that lock, which is probably too long for a worker without CPU time. That is open. Bills, budgets, grades and erasures held in both runs.
+The first five of those 16 had waited 60 s for their budget, and a renewal had just [timed out on the leases' lock](bug-lease-lock-times-out.md).
+Bills, budgets, grades and erasures held in both runs.
+
+After that fix, the same command ran twice with `--seed 1` and an unchanged checker, without `--busy-machine`. Both runs were pinned to 10 cores
+that other jobs also used, at a load average of 18 to 106. Neither had a violation, or a renewal that timed out on the lock.
+
+| Replies a second | Reached the provider | Open streams, mean and highest | `usage_failed` | `overloaded` | `budget_reserved` for a gap | `budget_reserved` after 60 s |
+|---|---|---|---|---|---|---|
+| 405 | 306 | 1,905 and 3,012 | 54, during errors of the store | 4,297 | 982 | 1,830 |
+| 417 | 333 | 2,010 and 2,793 | 0 | 1,467 | 1,128 | 2,298 |
+
+The refusals for overload came around the losses of a gateway, but for 23 in each run around the month's turn. The last column
+needs no fault: calls at the end of a small budget run one at a time, and hundreds of requests wait behind them. The checker
+accepts that while another call is open under the same budget.
 
 A run at 30 requests a second with `--file-systems` had no violation, through a full disk of a gateway and of the store, and a power loss.
