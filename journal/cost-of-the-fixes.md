@@ -43,3 +43,22 @@ The same method, with 838334df. Cells are the lowest and the highest median of t
 
 That cannot resolve 5%. [Paired processes on one core](gateway-profile.md) can, and gave 1.00 ± 0.02 of the earlier CPU time for a short request. The benchmark's CPU figure for an unchanged round rose from 3.5 to 3.7 s to 4.6 to 5.0; the cause was not traced.
 A ninth script needs a copy, which accepts the new 503 of a gateway's `/readyz` during an outage of the store.
+
+## After the fixes at the system's limits
+
+The same machine, with 37d9d5de and no warm-up. Cells are the lowest and the highest run. The gateway and the node have only two runs each, because the first one's compilation exceeded its time limit.
+
+| Benchmark | 0.4.0 | After |
+|---|---|---|
+| Gateway, 1 KB, requests a second | 1,720 to 1,812 | 1,858 to 2,160 |
+| Node, vectors a second | 26,700 to 45,200 | 39,500 to 43,600 |
+| Node, texts a second | 17,900 to 20,200 | 17,300 to 25,400 |
+| 300,000 rows, first upload, s | 14.8 to 16.7 | 6.2 to 6.8 |
+| The same, 1% new, s | 1.09 to 1.31 | 0.81 to 0.99 |
+| The same, unchanged, s | 0.25 to 0.26 | 0.23 to 0.25 |
+| The same, its CPU, s | 0.19 to 0.20 | 0.18 to 0.21 |
+
+nginx varied by 50% in the same runs, so no change shows in the gateway or the node. [Regret](policy-remeasurement.md) was measured apart.
+
+Since [added rows wait for a declaration](append-only-logs.md), the testers' scripts with a growing log need a copy that states `append_only`. Without it, the script about a half-written CSV row
+reports its appended rows as withheld, and the one about a rejected round cannot set itself up.
