@@ -196,6 +196,22 @@ def test_placeholder_does_not_pass_for_a_required_client(services, upstream, tmp
     assert not upstream.requests and '"level":"error"' not in gateway.log_path.read_text()
 
 
+def test_request_without_a_label_is_refused_or_takes_the_client_of_its_key(services, upstream, tmp_path):
+    text = format_config(services, requires_client=True, clients={"Acme": {"allowed_providers": ["local"]}})
+    with run_gateway(tmp_path, services.federation, text) as gateway:
+        gateway.store_option = f"--data-directory={gateway.data_directory}"
+        for model in "auto", services.models[0]:
+            response = send_request(gateway, {"key": gateway.token}, model=model)
+            assert response.json()["error"]["code"] == "client_required"
+        key = add_key(gateway, "--user=ann", "--client=Acme")
+        assert send_request(gateway, key, model=services.models[0]).status_code == 422
+        assert not upstream.requests
+        assert send_request(gateway, key).json()["fedrouter"]["provider"] == "local"
+        assert send_request(
+            gateway, {"key": gateway.token}, model=services.models[0], fedrouter={"client": "Firm"}
+        ).is_success
+
+
 def test_matter_without_its_client_is_refused_if_any_client_has_restrictions(gateway, upstream):
     for fields in ({"fedrouter": {"matter": "M-1"}}, {"headers": {"x-fedrouter-matter": "M-1"}}):
         assert send_request(gateway, {"key": gateway.token}, **fields).json()["error"]["code"] == "client_required"

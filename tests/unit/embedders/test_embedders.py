@@ -17,6 +17,7 @@ from fedrouter.embedders.cache import FILE_NAME, EmbeddingCache, erase_cached_em
 from fedrouter.errors import InvalidInputError, RetryLaterError
 from tests.support.logs import MARKER, assert_no_marker, compute_mock_vector, serve_embeddings
 from tests.support.mock_upstream import reply_with_events, run_mock_upstream
+from tests.support.prompts import PREAMBLES
 
 FIXTURE_DIRECTORY = Path(__file__).parents[2] / "fixtures"
 
@@ -226,3 +227,11 @@ def test_keep_alive_bytes_do_not_extend_the_timeout(monkeypatch, is_async):
         embedder = create_endpoint_embedder(server, timeout_seconds=0.5)
         with pytest.raises(RetryLaterError, match="unavailable"):
             embed_texts_async(embedder, ["one"]) if is_async else embedder.embed_texts(["one"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the name of its embedding space fixes the text rule")
+def test_configured_embedder_gets_the_question_behind_a_long_preamble():
+    question = "Can a tenant deduct fuel costs?"
+    with serve_embeddings() as server:
+        create_endpoint_embedder(server, max_bytes=1200).embed_texts([f"{PREAMBLES['house-style']}\n\n{question}"])
+    assert question in server.inputs[0]

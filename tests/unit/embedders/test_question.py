@@ -59,6 +59,12 @@ def test_question_in_the_middle_is_found(prefix):
     assert find_question(f"{prefix}\n\n{QUESTIONS[0]}\n\n{create_document('contract')}") == QUESTIONS[0]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a question mark selects a sample of the middle")
+def test_request_without_a_question_mark_in_the_middle_is_found():
+    before, after = (create_document("contract", seed, 15_000) for seed in range(2))
+    assert find_question(f"{before}\n\n{QUESTIONS[1]}\n\n{after}") == QUESTIONS[1]
+
+
 def test_short_text_loses_only_boilerplate():
     notice = PREAMBLES["house-style"][:600]
     facts = (
