@@ -11,8 +11,6 @@ has it too.
 s. The first attempt asked only whether a peer streams, and failed: a cut-off receiver counts as streaming for 10 s, and by then the standbys had given up their votes, so the election chose
 the same primary again.
 
-**Cost.** None. **Still open:** if the primary's link drops only large packets, the polls pass, both standbys stall, and each stops to copy the primary. The primary could make way whenever
-both are stalled for 6 s. That was not built, because two busy disks look the same, and a failover to them would lengthen the outage.
+**Cost.** None. A link that drops only large packets needed [another fix](bug-wrong-mtu-has-no-failover.md).
 
-**Test.** `test_primary_makes_way_for_answering_nodes_that_cannot_reach_it`. `test_primary_whose_link_drops_large_packets_makes_way_before_its_standbys_stop` is expected to fail. The run on
-real servers needs network namespaces, and is not part of CI.
+**Test.** `test_primary_makes_way_for_answering_nodes_that_cannot_reach_it`. The run on real servers needs network namespaces, and is not part of CI.

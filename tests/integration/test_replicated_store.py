@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import math
 import os
 import re
 import shutil
@@ -29,8 +30,10 @@ from fedrouter.cluster.store.configuration import (
 from fedrouter.cluster.store.coordination import MAX_LEASE_AGE_SECONDS, Coordination
 from fedrouter.cluster.store.etcd_client import EtcdClient, create_http_client
 from fedrouter.cluster.store.postmaster import find_server_processes
+from fedrouter.cluster.store.server_monitor import ServerMonitor
 from fedrouter.cluster.store.service import create_unprivileged_command
 from fedrouter.errors import RetryLaterError
+from tests.faults.firm.store_proxy import StoreProxy
 from tests.support.cluster import wait_until
 from tests.support.replicated_store import ALL_NAMES, MACHINE_INDICES, get_machine_names, run_replicated_store
 
@@ -244,6 +247,31 @@ def test_store_is_not_healthy_while_one_standby_cannot_reach_the_other(store):
         finally:
             path.write_bytes(content)
             store.kill_processes(name)
+
+
+class SmallPacketProxy(StoreProxy):
+    """Once `max_reply_size` is set, a connection delivers nothing from its first larger reply on."""
+
+    max_reply_size = math.inf
+
+    async def _copy(self, reader, writer, is_reply=False):
+        with contextlib.closing(writer), contextlib.suppress(OSError):
+            while content := await reader.read(1 << 18):
+                if is_reply and len(content) > self.max_reply_size:
+                    await reader.read()
+                    return
+                writer.write(content)
+
+
+def test_poll_fails_on_a_link_that_drops_large_packets(store):
+    """The standbys then miss the primary, which makes way as after a partition."""
+    address = store.configuration.nodes[store.wait_until_healthy()[0]]
+    proxy = SmallPacketProxy(address.postgres_endpoint, seed=0)
+    address = msgspec.structs.replace(address, postgres_port=int(proxy.url.split(":")[1]))
+    with contextlib.closing(ServerMonitor(store.configuration, address)) as monitor:
+        assert wait_until(monitor.fetch_state).is_primary
+        proxy.max_reply_size = 1500
+        assert monitor.fetch_state() is None
 
 
 def test_start_names_a_paused_process(store, monkeypatch):

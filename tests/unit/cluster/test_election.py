@@ -291,12 +291,11 @@ def test_primary_makes_way_for_answering_nodes_that_cannot_reach_it(lsn, is_stre
     assert next(filter(None, reasons), None) is expected
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: each standby takes the fault for its own")
-def test_primary_whose_link_drops_large_packets_makes_way_before_its_standbys_stop():
+def test_primary_stays_while_its_lagging_standbys_reach_every_server():
     tracker, primary = ServerTracker("store-0", 2, 100), create_server(5, is_primary=True)
-    peers = dict.fromkeys(("store-1", "store-2"), msgspec.structs.replace(create_server(4), is_streaming=True))
-    state = create_shared_state(leader_name="store-0")
-    assert any(tracker.record_poll(primary, state, peers) for _ in range(MAX_STALLED_POLLS))
+    peers = dict.fromkeys(names := ("store-1", "store-2"), msgspec.structs.replace(create_server(4), is_streaming=True))
+    states = (create_shared_state(LAST_PROMOTION, index + 1, names, "store-0") for index in range(20))
+    assert not any(tracker.record_poll(primary, state, peers) for state in states)
 
 
 def test_primary_stays_while_both_peers_copy_it():

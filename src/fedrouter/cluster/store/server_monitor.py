@@ -20,6 +20,8 @@ TERM_SETTING_NAME = "fedrouter.term"
 DISK_FULL_LOCK_KEY = int.from_bytes(b"full")
 # It holds this one while another node's server does not answer it.
 UNREACHABLE_PEER_LOCK_KEY = int.from_bytes(b"peer")
+# Above a jumbo frame. A link that drops large packets stops replication, so it must also fail the poll.
+_PADDING_BYTE_COUNT = 9216
 # The startup process has the wait event below only with no WAL receiver, and with no more WAL to replay. It then reads
 # the current primary_conninfo before it starts another receiver.
 _STATE_QUERY = f"""
@@ -34,7 +36,9 @@ SELECT pg_is_in_recovery(),
        extract(epoch FROM pg_postmaster_start_time()),
        extract(epoch FROM clock_timestamp()),
        EXISTS (SELECT FROM pg_locks WHERE locktype = 'advisory' AND classid = 0 AND objid = {DISK_FULL_LOCK_KEY}),
-       EXISTS (SELECT FROM pg_locks WHERE locktype = 'advisory' AND classid = 0 AND objid = {UNREACHABLE_PEER_LOCK_KEY})
+       EXISTS (SELECT FROM pg_locks
+               WHERE locktype = 'advisory' AND classid = 0 AND objid = {UNREACHABLE_PEER_LOCK_KEY}),
+       repeat(' ', {_PADDING_BYTE_COUNT})
 """
 # initdb's default.
 _WAL_SEGMENT_SIZE = 16 * 2**20
