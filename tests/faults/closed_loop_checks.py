@@ -158,7 +158,7 @@ def check_budget_is_kept(history):
                 refusal_time = min(spent_time, times[index])
                 prompt_cost = call.long_prompt_size / 4 * traffic.OWN_PRICES[traffic.CACHED_MODEL][0] / 1e6
                 if prompt_cost:
-                    index = np.searchsorted(spends + prompt_cost, change.monthly_budget)
+                    index = np.searchsorted(spends + prompt_cost, 1.01 * change.monthly_budget - 1e-9)
                     refusal_time = min(refusal_time, times[index] if index else -math.inf)
             outcomes = [change.when_budget_spent] if call.end_time >= refusal_time else []
             outcomes += [""] if call.start_time <= spent_time + 1 + _BUDGET_DELAY_SECONDS + _MARGIN_SECONDS else []
