@@ -10,4 +10,4 @@
 
 **Cost.** A build that has really lost its lease runs one second longer.
 
-**Test.** `test_one_process_builds_successive_rounds_and_a_dead_one_is_replaced` showed it by chance. No test forces that order.
+**Test.** `test_one_process_builds_successive_rounds_and_a_dead_one_is_replaced` showed it by chance. `test_build_process_is_kept_if_it_replies_just_after_its_lease_has_ended` forces that order, with a mock of the process, and fails without the fix.

@@ -55,5 +55,21 @@ Every node already sends its time with each poll, at least once a minute, so the
 A poll counts only if it is recent by both the wall clock and the uptime. The wall clock drops polls from before a downtime or a step forward, and the uptime drops those from before a step back.
 The nodes never date a price; they only refuse one, and `--confirm` overrules that. They move a seal only forward, which is the safe side: a backdated price then needs `--confirm`.
 
-With no polling node, one machine's wrong clock and a right one give the coordinator the same bytes at an undated price. That does not hold for a seal: uploads and `round close` carry their
-senders' times, which the store does not keep. That case is open, and no fix was tried (`test_seal_under_a_slow_clock_has_the_time_of_its_senders_without_any_node`).
+With no polling node, one machine's wrong clock and a right one give the coordinator the same bytes at an undated price. That does not hold for a seal, because each upload carries its
+sender's time.
+
+## The uploads' clocks
+
+A review found that remainder. The store now keeps both times of each upload (`participants.sent_ms` and `received_ms`, revision 0006). A seal must not precede the rows of its uploads, so it is dated no
+earlier than the last arrival, corrected by the offset of more than half of the senders, and capped by the latest sender's time.
+
+| Option | Why not |
+|---|---|
+| The latest sender's time | One fast clock among 400 would date every seal in the future |
+| The median sender's time | In a round of a day, the later half of the uploads hold later rows |
+| The time of the seal plus the median offset | It is two days in the future if a slow clock was corrected during the round |
+| The clock of `round close` | A scheduled round has none, and a round without uploads publishes nothing |
+
+If the coordinator's clock steps back after more than half of the uploads and stays there, and no node polls, the seal is dated at the last upload before the step. Fewer than half of the senders then disagree with
+the coordinator, as they would if their own clocks were fast. The tests are `test_seal_under_a_slow_clock_has_the_time_of_its_senders_without_any_node`, whose round now has an upload, and
+`test_seal_follows_the_last_upload_by_the_clocks_of_most_senders`.

@@ -34,3 +34,16 @@ A first price is compared with the pool's range, widened 36 times each way, whic
 models. An input price above the output price counts too. An error below a factor of 6 passes, and shows only in the printed
 effect. A retirement never needs confirmation, because it is the emergency command. The HTTP API and `AdminClient` apply a
 price as before, so that programs keep working; they can call `models/preview`.
+
+## An error below a factor of 6
+
+Two histories give the coordinator the same bytes. In one, a provider halves its price today and the operator enters that. In the other, the provider changes nothing, or another model's price, and the operator types the same
+command by mistake. The first needs a table at the new price at once, and the second none.
+
+| Option | Verdict |
+|---|---|
+| Compare the price with recent bills | Every uploaded bill precedes a price that starts now, so it shows the old price in both histories. Later bills do not decide either: with list prices and tokens, they must not enter the shared table, because they hold each firm's discount |
+| Require `--confirm` for every price | The flag then says nothing, and protects against no factor of 100 either |
+| **Print the effect, and keep the change reversible (chosen)** | A price with the same `--since` replaces the wrong one |
+
+The safe side is `test_price_that_is_mistyped_by_a_small_factor_applies_until_its_correction`.

@@ -68,9 +68,9 @@ class StoreDriver:
     def seal_round(self):
         return self.run(rounds.seal_round, api.RoundSelector())
 
-    def create_upload(self, name, round_id, **settings):
+    def create_upload(self, name, round_id, sent_ms=None, **settings):
         content = create_summary(name, round_id=round_id, **settings).to_bytes()
-        return uploads.parse_upload(get_caller(name), round_id, content, self.public_key)
+        return uploads.parse_upload(get_caller(name), round_id, content, self.public_key, sent_ms)
 
     def upload(self, name, round_id, **settings):
         return self._run_batch(uploads.commit_uploads, self.create_upload(name, round_id, **settings))

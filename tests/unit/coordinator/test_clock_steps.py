@@ -149,15 +149,38 @@ def test_price_is_not_misdated_by_one_machine_that_started_with_a_wrong_clock(
         assert admin.set_model_price("a", 0.5, start_ms).models[0].price_changes[-1].effective_time_ms == start_ms
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: only the nodes' clocks date a seal")
 def test_seal_under_a_slow_clock_has_the_time_of_its_senders_without_any_node(tmp_path, set_clock_offset):
     set_clock_offset(-2 * DAY_MS)
     with run_coordinator(tmp_path / "coordinator") as coordinator:
         admin, start_ms = coordinator.admin, get_time_ms()
-        admin.add_firm("x", 100)
-        round_id = admin.open_round().round_id
+        credentials = admin.add_firm("x", 100)
+        coordinator.upload(credentials, round_id := admin.open_round().round_id)
         admin.seal_round(round_id)
         assert admin.get_round(round_id).sealed_ms - start_ms >= 0
+
+
+@pytest.mark.parametrize(
+    ("own_offsets", "sender_offsets", "is_exact"),
+    [
+        pytest.param((-2, -2, -2, -2), (0, 0, 0), False, id="slow_throughout"),
+        pytest.param((-2, -2, -2, -2), (0, -5, 0), False, id="slow_beside_a_slow_sender"),
+        pytest.param((0, 0, 0, -2), (0, 0, 0), False, id="step_back_before_the_seal"),
+        pytest.param((-2, -2, 0, 0), (0, 0, 0), True, id="corrected_during_the_round"),
+        pytest.param((0, 0, 2, 0), (0, 0, 0), True, id="fast_for_one_upload"),
+        pytest.param((0, 0, 0, 0), (0, 0, 2), True, id="one_fast_sender"),
+    ],
+)
+def test_seal_follows_the_last_upload_by_the_clocks_of_most_senders(driver, own_offsets, sender_offsets, is_exact):
+    """The offsets are in days. The uploads are an hour apart, and the last of `own_offsets` is that at the seal."""
+    driver.add_firms(x=100, y=100, z=100)
+    true_ms, round_id = driver.now_ms, driver.open_round()
+    for name, own_offset, sender_offset in zip("xyz", own_offsets, sender_offsets, strict=False):
+        true_ms += 3_600_000
+        driver.now_ms = true_ms + own_offset * DAY_MS
+        driver.upload(name, round_id, sent_ms=true_ms + sender_offset * DAY_MS)
+    driver.now_ms = true_ms + own_offsets[-1] * DAY_MS
+    driver.seal_round()
+    assert driver.get_round(round_id).sealed_ms - true_ms == (0 if is_exact else clocks.MAX_CLOCK_DIFFERENCE_MS)
 
 
 def record_node_clocks(driver, *offsets_ms, member="x"):

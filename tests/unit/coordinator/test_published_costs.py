@@ -292,6 +292,19 @@ def test_second_backdated_price_gives_an_upper_bound_too(driver):
         check_cost_bound(driver, factor * 0.01, max(factor, 0.2))
 
 
+@pytest.mark.parametrize("factor", [0.2, 0.5, 2, 5])
+def test_price_that_is_mistyped_by_a_small_factor_applies_until_its_correction(driver, factor):
+    publish_costs(driver, 0.01)
+    driver.now_ms += 1000
+    since_ms = driver.now_ms
+    driver.run(price_review.set_price, api.NewPrice("a", factor))
+    assert read_cost(driver) == pytest.approx(0.01 * factor, rel=1e-3)
+    driver.now_ms += 1000
+    (model, *_) = driver.run(price_review.set_price, api.NewPrice("a", 1, since_ms)).models
+    assert read_cost(driver) == pytest.approx(0.01, rel=1e-3)
+    assert [change.factor for change in model.price_changes] == [1]
+
+
 @pytest.mark.parametrize("is_canceled", [False, True])
 def test_mistyped_price_that_is_corrected_in_the_open_round_leaves_no_trace_in_a_new_round(driver, is_canceled):
     publish_costs(driver, 0.01)

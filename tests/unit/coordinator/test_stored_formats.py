@@ -346,6 +346,8 @@ def test_lost_price_that_a_backdated_one_has_replaced_stays_replaced(tmp_path, o
 def revert_to_revision_0003(transaction):
     for statement in (
         "ALTER TABLE participants DROP COLUMN token_digest",
+        "ALTER TABLE participants DROP COLUMN sent_ms",
+        "ALTER TABLE participants DROP COLUMN received_ms",
         "ALTER TABLE node_polls DROP COLUMN poll_uptime_ms",
         "ALTER TABLE node_polls DROP COLUMN node_time_ms",
         "ALTER TABLE rounds DROP COLUMN finished_uptime_ms",

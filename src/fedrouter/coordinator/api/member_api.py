@@ -167,7 +167,7 @@ class MemberApi:
             content = await read_body(request, MAX_SUMMARY_SIZE, self._body_timeout_seconds)
             if PROTOCOL_HEADER_NAME not in request.headers and not has_current_version(content):
                 raise create_upgrade_error(1)
-            return await self._commit_upload(caller, round_id, content)
+            return await self._commit_upload(caller, round_id, content, get_sender_time_ms(request))
 
     async def repeat_upload(self, request: Request, caller: Caller) -> Response:
         """Upload the firm's previous summary again, without its bytes."""
@@ -177,11 +177,12 @@ class MemberApi:
                 await read_body(request, MAX_MESSAGE_SIZE, self._body_timeout_seconds), RepeatedUpload
             )
             content = await self._repetitions.run_request(uploads.Repetition(caller.name, round_id, body))
-            return await self._commit_upload(caller, round_id, content)
+            return await self._commit_upload(caller, round_id, content, get_sender_time_ms(request))
 
-    async def _commit_upload(self, caller: Caller, round_id: int, content: bytes) -> Response:
+    async def _commit_upload(self, caller: Caller, round_id: int, content: bytes, sent_ms: int | None) -> Response:
         # Parsing takes about 1 ms. In a thread it would cost more in GIL handovers than it frees here.
-        receipt = await self._uploads.run_request(uploads.parse_upload(caller, round_id, content, self._public_key))
+        upload = uploads.parse_upload(caller, round_id, content, self._public_key, sent_ms)
+        receipt = await self._uploads.run_request(upload)
         self._follower.record_receipt(receipt)
         self._follower.request_read()  # This may be the round's last upload.
         fields = {"round_id": round_id, "firm": caller.name, "upload_digest": receipt.upload_digest}

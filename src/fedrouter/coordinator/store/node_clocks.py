@@ -1,11 +1,11 @@
-"""The routing nodes' clocks, which show a wrong clock of this machine. See journal/coordinator-clocks.md."""
+"""The members' clocks, which show a wrong clock of this machine. See journal/coordinator-clocks.md."""
 
 from collections.abc import Iterable
 
 from sqlalchemy import select
 
 from fedrouter.coordinator.clocks import MAX_CLOCK_DIFFERENCE_MS, UPTIME_INTERVAL_MS
-from fedrouter.coordinator.store.schema import nodes
+from fedrouter.coordinator.store.schema import nodes, participants
 from fedrouter.coordinator.store.transactions import Transaction
 from fedrouter.errors import ConflictError
 
@@ -26,10 +26,21 @@ def confirm_time(transaction: Transaction, is_confirmed: bool) -> None:
     transaction.correct_time(correction_ms)
 
 
-def find_latest_time_ms(transaction: Transaction) -> int:
-    """Return `now_ms`, or the latest possible time by the clocks of most nodes if those are ahead."""
-    offset_ms = _find_majority_offset_ms(transaction)
-    return transaction.now_ms + (offset_ms + MAX_CLOCK_DIFFERENCE_MS if offset_ms > 0 else 0)
+def find_latest_time_ms(transaction: Transaction, round_id: int) -> int:
+    """Return `now_ms`, or the latest possible time by most nodes or most uploads of `round_id` if those are ahead."""
+    offset_ms = max(_find_majority_offset_ms(transaction), _find_upload_offset_ms(transaction, round_id))
+    return transaction.now_ms + (offset_ms + MAX_CLOCK_DIFFERENCE_MS if offset_ms > MAX_CLOCK_DIFFERENCE_MS else 0)
+
+
+def _find_upload_offset_ms(transaction: Transaction, round_id: int) -> int:
+    """Return how far the last upload of `round_id` is ahead of `now_ms`, by the clocks of most senders."""
+    query = select(participants.c.sent_ms, participants.c.received_ms).filter_by(round_id=round_id)
+    if not (times := transaction.execute(query.where(participants.c.sent_ms.is_not(None))).all()):
+        return 0
+    offset_ms = _select_majority_offset_ms(sent_ms - received_ms for sent_ms, received_ms in times)
+    last_sent_ms, last_received_ms = map(max, zip(*times, strict=True))
+    # If this clock was corrected during the round, the offset does not apply to the last upload.
+    return int(min(last_sent_ms, last_received_ms + offset_ms)) - transaction.now_ms
 
 
 def _find_majority_offset_ms(transaction: Transaction, correction_ms: int = 0) -> int:

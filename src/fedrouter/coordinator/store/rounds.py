@@ -103,7 +103,7 @@ def change_state(transaction: Transaction, row: RoundRow, new_state: RoundState,
             changes["is_discarded"] = True
     elif row.state == "open":
         # A seal that is dated too early would hide that a price was entered after it.
-        changes["sealed_ms"] = find_latest_time_ms(transaction)
+        changes["sealed_ms"] = find_latest_time_ms(transaction, row.round_id)
     transaction.execute(update(rounds).where(rounds.c.round_id == row.round_id).values(state=new_state, **changes))
 
 

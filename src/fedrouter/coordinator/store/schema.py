@@ -4,7 +4,7 @@ from sqlalchemy import BigInteger, Boolean, Column, Index, Integer, LargeBinary,
 
 from fedrouter.database.interface import define_barrier_table
 
-REVISION = "0005"
+REVISION = "0006"
 
 metadata = MetaData()
 
@@ -90,6 +90,8 @@ participants = Table(
     Column("upload_digest", Text),
     Column("reused_round_id", BigInteger),  # The round whose upload represents an absent firm in this one's table.
     Column("token_digest", Text),  # Of the token that made the upload. Revision 0003 did not record it.
+    Column("sent_ms", BigInteger),  # The client's own clock when it sent the upload.
+    Column("received_ms", BigInteger),
     Index("participants_by_firm", "firm_id", "round_id"),
 )
 

@@ -83,6 +83,7 @@ class Upload:
     summary: Summary
     digest: str
     content: bytes = field(repr=False)
+    sent_ms: int | None
 
 
 class Repetition(NamedTuple):
@@ -104,14 +105,14 @@ def verify_receipt(caller: Caller, receipt: Receipt | None, public_key: str) -> 
         receipt.verify(public_key)
 
 
-def parse_upload(caller: Caller, round_id: int, content: bytes, public_key: str) -> Upload:
+def parse_upload(caller: Caller, round_id: int, content: bytes, public_key: str, sent_ms: int | None = None) -> Upload:
     summary = Summary.from_bytes(content)
     if summary.firm_id != caller.name:
         raise AuthorizationError(f"summary has firm_id={summary.firm_id!r}, but the token is for {caller.name!r}")
     if summary.round_id != round_id:
         raise InvalidSummaryError(f"summary has round_id={summary.round_id}, but the URL has round_id={round_id}")
     verify_receipt(caller, summary.latest_receipt, public_key)
-    return Upload(caller, summary, compute_digest(content), content)
+    return Upload(caller, summary, compute_digest(content), content, sent_ms)
 
 
 def repeat_uploads(store: Store, repetitions: Sequence[Repetition]) -> list[bytes | FedRouterError]:
@@ -336,6 +337,8 @@ def _accept_uploads(transaction: Transaction, uploads: Sequence[Upload]) -> list
                 "upload_digest": accepted[key].digest,
                 "token_digest": accepted[key].caller.token_digest,
                 "credited_weight": known[key].credited_weight,
+                "sent_ms": accepted[key].sent_ms,
+                "received_ms": transaction.now_ms,
             }
             for key in keys
         ]
