@@ -16,11 +16,17 @@ The catch-up follows the records back from the coordinator's digest to the backu
 | Record only the indices of the erased queries | Later rows of that client would be released |
 
 An independent tester then found four ways to spoil a restored backup. Two are fixed: `erase` now refuses a backup that lacks only an erasure, and an answer's digest is derived from the answer, so giving it
-again does not fork the ledger (`test_other_erasure_is_refused_until_the_backup_has_its_lost_one`, `test_backup_that_gets_the_same_answer_again_catches_up`). Two are open, and were not attempted: a later `erasures.json` is
-applied before the lost uploads (`test_backup_that_is_copied_over_the_state_directory_catches_up`, a strict `xfail`), and a pass that held every row leaves no record.
+again does not fork the ledger (`test_other_erasure_is_refused_until_the_backup_has_its_lost_answer`, `test_backup_that_gets_the_same_answer_again_catches_up`). The others have their own files:
+[a backup that is copied over the directory](bug-backup-copied-over-state-directory.md), and [a pass that held every row](bug-backup-lacks-held-pass.md).
 
 **What remains.** An upload from before a lost erasure is not repeated with a hosted embedder, which would get the erased texts. Nor can it be repeated once the erased rows are deleted from the log or the feedback.
 A backup after each upload avoids both. A read-only log has no records, and nothing else outlives the lost disk: nothing of the ledger may go to the coordinator. A firm store covers that case. `test_backup_of_a_read_only_log_from_before_an_erasure_catches_up` is a strict `xfail`.
+
+| Attempt for a read-only log | Outcome |
+|---|---|
+| The firm repeats its `erase` on the backup | Works if no lost upload precedes the erasure, and is documented (`test_backup_of_a_read_only_log_catches_up_after_the_firm_repeats_its_erasure`) |
+| Repeat the lost uploads up to a gap in the sequence numbers, and let the firm fill it | Not built. A gap does not say whether it is an erasure or an answer, and equal bytes do not prove the same erasure: that of a client without rows changes no upload, and its later rows would be released |
+| Take the entries from a node's erasure log | Not built. It has no answers and no positions among the uploads, and a firm may have no node |
 
 **Cost.** One more small file and `fsync` for each release.
 

@@ -13,6 +13,7 @@ import trustme
 
 from fedrouter.client.erasure.erase import erase_rows
 from fedrouter.client.upload.blend_refresh import BlendRefresher
+from fedrouter.client.upload.pass_inputs import DIRECTORY_NAME
 from fedrouter.client.uploader import prepare_upload, send_upload, upload_log
 from fedrouter.cluster.layout import FEDROUTER_COMMAND
 from fedrouter.errors import FedRouterError, SignatureError
@@ -157,6 +158,8 @@ def test_running_client_makes_no_blend_with_a_ledger_from_before_an_erasure(fede
     if has_backup:
         shutil.copytree(tmp_path / "state", tmp_path / "restored")
     erase_rows(tmp_path / "state", {"client": ["client-0"]}, federation.firms[0])
+    # With the erasure's record, the backup would catch up.
+    shutil.rmtree(tmp_path / DIRECTORY_NAME)
     options = "--credentials", tmp_path / "firm.json", "--state-directory", tmp_path / "restored"
     command = [*FEDROUTER_COMMAND, "client", "run", tmp_path / "log.parquet", *options]
     result = subprocess.run(command, capture_output=True, text=True, timeout=60, check=False)

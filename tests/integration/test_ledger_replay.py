@@ -5,6 +5,7 @@ import json
 import os
 import shutil
 from types import SimpleNamespace
+from unittest import mock
 
 import numpy as np
 import pandas as pd
@@ -12,7 +13,9 @@ import pyarrow as pa
 import pytest
 from msgspec.structs import replace
 
+from fedrouter.cli.client_logs import update_state_directory
 from fedrouter.client.erasure.erase import erase_rows
+from fedrouter.client.erasure.stores import CacheRecords
 from fedrouter.client.ledger.checkpoint import get_checkpoint_path
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.settings import ReleaseSettings
@@ -20,17 +23,22 @@ from fedrouter.client.upload import release_records, replay
 from fedrouter.client.upload.blend_refresh import BlendRefresher
 from fedrouter.client.upload.pass_inputs import DIRECTORY_NAME
 from fedrouter.client.upload.preview import preview_upload
+from fedrouter.client.upload.session import LedgerSession
 from fedrouter.client.uploader import upload_log
 from fedrouter.coordinator.admin_client import AdminClient
-from fedrouter.errors import ConflictError, LedgerError
+from fedrouter.embedders.static import StaticEmbedder
+from fedrouter.errors import ConflictError, InvalidLogError, LedgerError
 from fedrouter.formats import admin_messages as api
 from fedrouter.formats.credentials import load_credentials
+from fedrouter.formats.erasure_log import create_erasure_entry
 from fedrouter.formats.federation import get_time_ms
+from fedrouter.formats.files import BLEND_FILE_NAME
 from fedrouter.formats.identifiers import hash_identifier
 from fedrouter.formats.summary import Summary
 from fedrouter.http.transport import CoordinatorConnection
+from tests.integration.test_client_operation import start_command
 from tests.support.client_logs import assert_same_content, create_rows
-from tests.support.cluster import run_cluster, run_command
+from tests.support.cluster import run_cluster, run_command, wait_until
 from tests.support.coordinator import MODELS, run_coordinator
 from tests.support.logs import write_json_lines
 from tests.unit.vocabulary.test_word_list import create_rows as create_text_rows
@@ -39,7 +47,7 @@ from tests.unit.vocabulary.test_word_list import create_rows as create_text_rows
 class Firm:
     def __init__(self, directory, admin, store_url=None):
         self.store_url = store_url
-        self.directory, self._admin, self.credentials = directory, admin, admin.add_firm("firm", 100)
+        self.directory, self.admin, self.credentials = directory, admin, admin.add_firm("firm", 100)
         self.call_admin = admin.call
         (directory / "logs").mkdir()
 
@@ -47,13 +55,13 @@ class Firm:
         """Add a file, unless `seed` is None, and complete a round, in which `new_model` is added before the upload."""
         if seed is not None:
             create_rows(300, seed, models=MODELS).write_parquet(self.directory / f"logs/{seed}.parquet")
-        round_id = self._admin.open_round().round_id
+        round_id = self.admin.open_round().round_id
         if new_model:
-            self._admin.add_model(new_model)
+            self.admin.add_model(new_model)
         upload_log(
             self.directory / "logs", self.credentials, self.directory / state_name, store_url=self.store_url, **options
         )
-        assert self._admin.wait_for_round(round_id).state == "published"
+        assert self.admin.wait_for_round(round_id).state == "published"
 
     def read_uploads(self, state_name):
         return [path.read_bytes() for path in sorted((self.directory / state_name).glob("uploads/*.summary"))]
@@ -232,13 +240,124 @@ def test_backup_of_a_read_only_log_from_before_an_erasure_catches_up(firm):
     firm.upload_file(None, "backup")
 
 
-def test_other_erasure_is_refused_until_the_backup_has_its_lost_one(firm):
-    backup, identifiers = firm.directory / "backup", {"client": ["client-1"]}
+def test_backup_of_a_read_only_log_catches_up_after_the_firm_repeats_its_erasure(firm):
+    identifiers = {"client": ["client-0"]}
+    erase_rows(firm.directory / "state", identifiers, firm.credentials)
+    firm.upload_file(1)
+    shutil.rmtree(firm.directory / "logs" / DIRECTORY_NAME)
+    erase_rows(firm.directory / "backup", identifiers)
+    firm.upload_file(None, "backup")
+    assert firm.read_uploads("backup")[:-1] == firm.read_uploads("state")
+
+
+def test_other_erasure_follows_the_lost_one_of_the_backup(firm):
+    erase_rows(firm.directory / "state", {"client": ["client-0"]}, firm.credentials)
+    assert erase_rows(firm.directory / "backup", {"client": ["client-1"]}, firm.credentials).query_count > 50
+    backup, original = (LedgerStore(firm.directory / name).load_header() for name in ("backup", "state"))
+    assert [release.ledger_digest for release in backup.releases[:-1]] == [
+        release.ledger_digest for release in original.releases
+    ]
+    assert set(original.erasures) < set(backup.erasures)
+
+
+def test_other_erasure_is_refused_until_the_backup_has_its_lost_answer(firm):
+    firm.upload_file(1, settings=ReleaseSettings(append_only=False))
+    shutil.copytree(firm.directory / "state", backup := firm.directory / "second")
+    run_command("client", "holds", "resolve", 1, "--new", "--state-directory", firm.directory / "state")
     erase_rows(firm.directory / "state", {"client": ["client-0"]}, firm.credentials)
     with pytest.raises(LedgerError, match="nothing was erased"):
-        erase_rows(backup, identifiers, firm.credentials)
-    firm.upload_file(None, "backup")
-    assert erase_rows(backup, identifiers, firm.credentials).query_count > 50
+        erase_rows(backup, {"client": ["client-1"]}, firm.credentials)
+    firm.upload_file(None, "second")
+    assert erase_rows(backup, {"client": ["client-1"]}, firm.credentials).query_count > 50
+
+
+@pytest.mark.parametrize("lost_upload_count", [0, 1])
+def test_backup_repeats_an_erasure_that_the_coordinator_has_not_learned_of(firm, lost_upload_count):
+    for seed in range(lost_upload_count):
+        firm.upload_file(1 + seed)
+    erase_rows(state := firm.directory / "state", {"client": ["client-0"]})
+    expected_digest = preview_upload(firm.directory / "logs", firm.credentials, state).content_digest
+    firm.upload_file(None, "backup", approved_digest=expected_digest)
+
+
+def test_backup_repeats_an_answer_that_the_coordinator_has_not_learned_of(firm):
+    firm.upload_file(1, settings=ReleaseSettings(append_only=False))
+    run_command("client", "holds", "resolve", 1, "--rewritten", "--state-directory", state := firm.directory / "state")
+    expected_digest = preview_upload(firm.directory / "logs", firm.credentials, state).content_digest
+    firm.upload_file(None, "backup", approved_digest=expected_digest)
+
+
+@pytest.mark.parametrize("is_announced", [True, False])
+def test_running_client_catches_up_before_it_blends_between_rounds(firm, is_announced):
+    logs, state, backup = (firm.directory / name for name in ("logs", "state", "backup"))
+    firm.upload_file(1)
+    erase_rows(state, {"client": ["client-0"]}, firm.credentials if is_announced else None)
+    with CoordinatorConnection(firm.credentials) as connection:
+        BlendRefresher(logs, None, state, (), None, ()).refresh_blend(connection)
+    firm.credentials.save(credentials_path := firm.directory / "firm.json")
+    with start_command("client", "run", logs, "--credentials", credentials_path, "--state-directory", backup) as client:
+        wait_until(lambda: (backup / BLEND_FILE_NAME).exists() or client.poll() is not None, 120)
+        assert client.poll() is None
+    assert (backup / BLEND_FILE_NAME).read_bytes() == (state / BLEND_FILE_NAME).read_bytes()
+
+
+def test_blend_of_a_backup_omits_the_rows_of_an_erasure_without_credentials(firm):
+    erase_rows(firm.directory / "state", {"client": ["client-0"]})
+    with CoordinatorConnection(firm.credentials) as connection:
+        digests = {
+            BlendRefresher(firm.directory / "logs", None, firm.directory / name, (), None, ()).refresh_blend(connection)
+            for name in ("state", "backup")
+        }
+    assert len(digests) == 1
+
+
+def test_command_without_the_lock_gets_the_erasure_that_a_backup_lacks(firm):
+    erase_rows(firm.directory / "state", {"client": ["client-0"]})
+    update_state_directory(firm.directory / "backup", None, firm.credentials)
+    backup, original = (LedgerStore(firm.directory / name) for name in ("backup", "state"))
+    assert backup.load_erased_set() == original.load_erased_set()
+
+
+def test_erasure_after_an_upload_that_was_never_sent_reaches_the_next_upload_of_the_backup(firm):
+    """The coordinator accepts the backup, so the erasure must not wait for the lost upload."""
+    logs, state, round_id = firm.directory / "logs", firm.directory / "state", firm.admin.open_round().round_id
+    with mock.patch.object(LedgerSession, "advance_ledger", side_effect=SystemExit), pytest.raises(SystemExit):
+        upload_log(logs, firm.credentials, state)
+    erase_rows(state, {"client": ["client-0"]})
+    expected_digest = preview_upload(logs, firm.credentials, state).content_digest
+    result = upload_log(logs, firm.credentials, firm.directory / "backup", approved_digest=expected_digest)
+    assert result.round_id == round_id
+
+
+def hold_replaced_log(firm, settings):
+    """Replace the log by other rows, which an upload holds. It has nothing else to release."""
+    (firm.directory / "logs/0.parquet").unlink()
+    create_rows(300, 1, models=MODELS).write_parquet(firm.directory / "logs/1.parquet")
+    firm.admin.open_round()
+    with pytest.raises(InvalidLogError, match="300 evaluations are held"):
+        upload_log(firm.directory / "logs", firm.credentials, firm.directory / "state", settings=settings)
+    firm.admin.close_round()
+    run_command("client", "holds", "resolve", 1, "--new", "--state-directory", firm.directory / "state")
+
+
+@pytest.mark.parametrize("last_step", ["answer", "upload", "erasure"])
+def test_backup_repeats_a_pass_that_held_every_row(firm, last_step):
+    hold_replaced_log(firm, settings := ReleaseSettings(append_only=False))
+    if last_step == "upload":
+        firm.upload_file(None, settings=settings)
+    elif last_step == "erasure":
+        erase_rows(firm.directory / "state", {"client": ["client-0"]}, firm.credentials)
+    create_rows(300, 2, models=MODELS).write_parquet(firm.directory / "logs/2.parquet")
+    preview = preview_upload(firm.directory / "logs", firm.credentials, firm.directory / "state", settings=settings)
+    firm.upload_file(None, "backup", settings=settings, approved_digest=preview.content_digest)
+    assert firm.read_uploads("backup")[:-1] == firm.read_uploads("state")
+
+
+def test_lost_answer_does_not_release_other_rows_of_the_same_number(firm):
+    hold_replaced_log(firm, settings := ReleaseSettings(append_only=False))
+    create_rows(300, 2, models=MODELS).write_parquet(firm.directory / "logs/1.parquet")
+    with pytest.raises(InvalidLogError, match="300 evaluations are held"):
+        firm.upload_file(None, "backup", settings=settings)
 
 
 def test_backup_that_gets_the_same_answer_again_catches_up(firm):
@@ -251,12 +370,16 @@ def test_backup_that_gets_the_same_answer_again_catches_up(firm):
     assert LedgerStore(firm.directory / "second").load_erased_set()
 
 
-@pytest.mark.xfail(strict=True, raises=LedgerError, reason="the kept erasure is applied before the lost upload")
 def test_backup_that_is_copied_over_the_state_directory_catches_up(firm):
     firm.upload_file(1)
     erase_rows(firm.directory / "state", {"client": ["client-0"]}, firm.credentials)
+    uploads = firm.read_uploads("state")
+    expected_digest = preview_upload(firm.directory / "logs", firm.credentials, firm.directory / "state").content_digest
     shutil.copytree(firm.directory / "backup", firm.directory / "state", dirs_exist_ok=True)
-    firm.upload_file(None)
+    # Any command with the lock used to apply the erasure, before the upload that preceded it.
+    run_command("client", "holds", "list", "--state-directory", firm.directory / "state")
+    firm.upload_file(None, approved_digest=expected_digest)
+    assert firm.read_uploads("state")[:-1] == uploads
 
 
 def test_refused_erasure_leaves_a_backup_able_to_catch_up(firm):
@@ -303,4 +426,32 @@ def test_backup_repeats_the_uploads_of_texts_under_a_changing_word_list(tmp_path
                 shutil.copytree(tmp_path / "state", tmp_path / "backup")
         firm.upload_file(None, "backup")
     assert firm.read_uploads("backup")[:-1] == firm.read_uploads("state")
+    get_checkpoint_path(firm.credentials).unlink(missing_ok=True)
+
+
+def test_backup_of_texts_that_is_copied_over_the_state_directory_keeps_no_erased_vector(tmp_path, monkeypatch):
+    # Only an embedder that is not inline has a cache. The stored value serves later tests.
+    is_inline = property(lambda _: False, lambda embedder, value: vars(embedder).update(is_inline=value))
+    monkeypatch.setattr(StaticEmbedder, "is_inline", is_inline, raising=False)
+    with (
+        run_cluster(tmp_path / "cluster", ["a"], embedder="default") as cluster,
+        AdminClient(load_credentials(cluster.admin_credentials)) as admin,
+    ):
+        firm, state, identifiers = Firm(tmp_path, admin), tmp_path / "state", {"client": ["Acme"]}
+        for seed in range(3):
+            rows = create_text_rows(600, seed, "garden")
+            write_json_lines(
+                tmp_path / f"logs/{seed}.jsonl", [row | {"client": "Acme"} for row in rows[:30]] + rows[30:]
+            )
+            firm.upload_file(None)
+            if seed == 0:
+                shutil.copytree(state, tmp_path / "backup")
+                assert CacheRecords([state]).find_records(create_erasure_entry(identifiers)).record_count
+            elif seed == 1:
+                erase_rows(state, identifiers, firm.credentials)
+        uploads = firm.read_uploads("state")
+        shutil.copytree(tmp_path / "backup", state, dirs_exist_ok=True)
+        firm.upload_file(None)
+    assert firm.read_uploads("state")[:-1] == uploads
+    assert not CacheRecords([state]).find_records(create_erasure_entry(identifiers)).record_count
     get_checkpoint_path(firm.credentials).unlink(missing_ok=True)

@@ -225,7 +225,7 @@ def run_client(
     """
     from fedrouter.client.upload.participant import join_rounds
     from fedrouter.client.upload.warm_up import warm_up_client
-    from fedrouter.client.uploader import upload_log
+    from fedrouter.client.uploader import catch_up_ledger, upload_log
 
     configure_logging()
     stop_event = threading.Event()
@@ -239,6 +239,7 @@ def run_client(
         log, log_config, state_directory, data_directories, node_urls, node_token_file, node_ca_certificate, prices,
         cost_weight, load_credentials(credentials), store_url,
     )  # fmt: skip
+    refresher.catch_up_ledger = partial(catch_up_ledger, log=log, log_config=log_config, settings=settings)
 
     def request_stop(signal_number: int, frame: object) -> None:
         # An upload in progress finishes first, if the coordinator answers. A second signal ends the process, safely.

@@ -230,9 +230,13 @@ def open_firm_log(paths: list[Path], log_config: Path | None, state_directory: P
 
 
 def update_state_directory(state_directory: Path, store_url: str | None, credentials: Credentials | None) -> None:
-    """Fetch the ledger and the grades of a shared store. Refuse a directory that has one if `store_url` is missing."""
+    """Fetch the ledger and the grades of a shared store. Refuse a directory that has one if `store_url` is missing.
+
+    Without a store, get the erasures that a restored backup lacks.
+    """
     from fedrouter.client.grade_copy import get_copy_directory, update_grade_copy
     from fedrouter.client.ledger.store import LedgerStore
+    from fedrouter.client.upload.release_records import find_record_directory, restore_recorded_erasures
     from fedrouter.firm_store.core import FirmStore
 
     if store_url:
@@ -249,6 +253,9 @@ def update_state_directory(state_directory: Path, store_url: str | None, credent
             f"give --store-url, or delete {path} if the firm no longer uses that store",
             "store_url_missing",
         )
+    else:
+        ledger_store = LedgerStore(state_directory)
+        restore_recorded_erasures(ledger_store, ledger_store.recover_header(), find_record_directory(ledger_store))
 
 
 def check_state_directory(connection: CoordinatorConnection, state_directory: Path) -> None:

@@ -27,13 +27,20 @@ from fedrouter.client.summarize.summarizer import (
     open_source,
     update_ledger,
 )
-from fedrouter.client.upload.pass_inputs import PassInputs, save_pass_inputs
+from fedrouter.client.upload.pass_inputs import (
+    HeldPass,
+    PassInputs,
+    compute_held_digest,
+    create_pass_inputs,
+    save_held_pass,
+    save_pass_inputs,
+)
 from fedrouter.client.upload.release_records import is_log_read_only, save_release_inputs
 from fedrouter.client.upload.replay import replay_lost_uploads
 from fedrouter.client.upload.session import LedgerSession, fetch_status, fetch_table, open_session
 from fedrouter.client.upload.trusted_key import TrustedKey
 from fedrouter.client.vocabulary.stored_vectors import find_new_party_words
-from fedrouter.errors import ConflictError, InvalidSummaryError, RetryLaterError, SignatureError
+from fedrouter.errors import ConflictError, InvalidLogError, InvalidSummaryError, RetryLaterError, SignatureError
 from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.embedder import adds_default_allowlist
 from fedrouter.formats.federation import get_time_ms
@@ -107,14 +114,13 @@ def upload_log(
         else CoordinatorConnection(credentials, retry_seconds) as connection,
         open_session(connection, state_directory, store_url) as session,
     ):
-        _catch_up_ledger(session, log, log_config, settings)
+        catch_up_ledger(session, log, log_config, settings)
         source = open_source(log, log_config, session.store)
         record_log_location(session.store, log, log_config)
         if isinstance(source, FileLogSource):
             source.fills_sample = prepare_blend
         for _ in range(_MAX_ATTEMPT_COUNT):
-            header = session.store.load_header()
-            session.check_ledger(header)
+            header = session.load_current_header()
             is_recovered = _recover_receipt(session, header)
             receipt, open_round = session.status.latest_receipt, session.status.open_round
             if receipt and (receipt.round_id == open_round.round_id if open_round else is_recovered):
@@ -142,9 +148,8 @@ def prepare_upload(
 ) -> PreparedUpload:
     """Do every step of `upload_log` that precedes the first byte. In one round it returns the same bytes again."""
     with open_session(connection, state_directory) as session:
-        _catch_up_ledger(session, log, log_config, settings)
-        header = session.store.load_header()
-        session.check_ledger(header)
+        catch_up_ledger(session, log, log_config, settings)
+        header = session.load_current_header()
         _recover_receipt(session, header)
         record_log_location(session.store, log, log_config)
         return _prepare_upload(session, header, log, open_source(log, log_config, session.store), settings, None)
@@ -229,9 +234,11 @@ def create_round_summary(
     return replace(summary, round_id=round_id, latest_receipt=receipt), statistics
 
 
-def _catch_up_ledger(
+def catch_up_ledger(
     session: LedgerSession, log: PathLike | LogSource, log_config: PathLike | None, settings: ReleaseSettings
 ) -> None:
+    """Repeat what a restored backup lacks, as far as that is possible. `check_ledger` refuses one that stays behind."""
+
     def summarize_again(ledger: Ledger, source: LogSource, inputs: PassInputs) -> Summary:
         limits = msgspec.structs.asdict(inputs.limits) if inputs.limits else {}
         if limits:
@@ -259,33 +266,58 @@ def _prepare_upload(
     else:
         if approved_digest is None:
             _check_embedder_consent(session, header, settings)
-
-        now_ms = get_time_ms()
-
-        def prepare_bytes(ledger: Ledger) -> tuple[LedgerHeader, PreparedUpload]:
-            summary, statistics = create_round_summary(session, ledger, source, settings, now_ms)
-            _check_approval(summary, approved_digest)
-            upload = PreparedUpload(summary.round_id, summary.ledger_sequence, summary.to_bytes(), statistics)
-            ledger.header.append_release(
-                "upload",
-                round_id=upload.round_id,
-                upload_digest=upload.digest,
-                content_digest=compute_content_digest(summary),
-                exclusion_digest=_compute_exclusion_digest(source, settings),
-            )
-            return ledger.header, upload
-
-        header, prepared = update_ledger(session.store, source, prepare_bytes)
-        session.store.save_upload(prepared.sequence, prepared.content)
-        # No backup can repeat a first upload, and a shared store needs no backup.
-        is_repeatable = prepared.sequence > 1 and not session.store.is_shared
-        if is_repeatable and isinstance(log, str | os.PathLike):
-            save_pass_inputs(Path(log), source, header.releases[-1], now_ms, session.status, settings)
-            save_release_inputs(session.store, header)
+        header, prepared = _commit_upload(session, header, log, source, settings, approved_digest)
     session.advance_ledger(header)
     receipt, content_digest = session.find_latest_receipt(header), header.releases[-1].content_digest
     digests = {release.upload_digest for release in header.releases[:-1] if release.content_digest == content_digest}
     return replace(prepared, repeated_receipt=receipt if receipt and receipt.upload_digest in digests else None)
+
+
+def _commit_upload(
+    session: LedgerSession,
+    old_header: LedgerHeader,
+    log: PathLike | LogSource,
+    source: LogSource,
+    settings: ReleaseSettings,
+    approved_digest: str | None,
+) -> tuple[LedgerHeader, PreparedUpload]:
+    """Run a pass, and store the ledger, the upload's bytes and the records from which a backup repeats the pass."""
+    store, now_ms, held_digest = session.store, get_time_ms(), ""
+    # No backup can repeat a first upload, and a shared store needs no backup.
+    is_repeatable = old_header.sequence > 0 and not store.is_shared
+    log_path = Path(log) if is_repeatable and isinstance(log, str | os.PathLike) else None
+
+    def prepare_bytes(ledger: Ledger) -> tuple[LedgerHeader, PreparedUpload]:
+        nonlocal held_digest
+        try:
+            summary, statistics = create_round_summary(session, ledger, source, settings, now_ms)
+        except InvalidLogError:
+            held_digest = compute_held_digest(ledger, len(old_header.holds))
+            raise
+        _check_approval(summary, approved_digest)
+        upload = PreparedUpload(summary.round_id, summary.ledger_sequence, summary.to_bytes(), statistics)
+        ledger.header.append_release(
+            "upload",
+            round_id=upload.round_id,
+            upload_digest=upload.digest,
+            content_digest=compute_content_digest(summary),
+            exclusion_digest=_compute_exclusion_digest(source, settings),
+        )
+        return ledger.header, upload
+
+    try:
+        header, prepared = update_ledger(store, source, prepare_bytes)
+    except InvalidLogError:
+        if log_path and len(store.load_header().holds) > len(old_header.holds):
+            inputs = create_pass_inputs(log_path, source, now_ms, get_time_ms(), session.status, settings)
+            save_held_pass(log_path, old_header, HeldPass(inputs, held_digest))
+        raise
+    store.save_upload(prepared.sequence, prepared.content)
+    if log_path:
+        inputs = create_pass_inputs(log_path, source, now_ms, header.releases[-1].time_ms, session.status, settings)
+        save_pass_inputs(log_path, prepared.digest, inputs)
+        save_release_inputs(store, header)
+    return header, prepared
 
 
 def _recover_receipt(session: LedgerSession, header: LedgerHeader) -> bool:

@@ -8,6 +8,7 @@ import numpy as np
 
 from fedrouter.client.erasure.erased_queries import list_signatures
 from fedrouter.client.erasure.exclusion import record_erased_texts
+from fedrouter.client.erasure.stores import finish_erasures
 from fedrouter.client.identity.encoding import compute_signatures
 from fedrouter.client.identity.query_index import QueryIndex
 from fedrouter.client.ledger.retirement import find_erased_queries, withdraw_queries
@@ -60,6 +61,8 @@ def reset_ledger(
         open_session(connection, state_directory, store_url) as session,
     ):
         store, status = session.store, session.status
+        with suppress(LedgerError):
+            finish_erasures(store)
         # The restrictions and the history may be readable although a block is not.
         old_header, is_usable = store.recover_header(), False
         ledger = Ledger(LedgerHeader(**{name: getattr(old_header, name) for name in _FIELDS_KEPT_BY_RESET}))

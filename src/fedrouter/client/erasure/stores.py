@@ -1,5 +1,6 @@
 """The client's stores that apply the erasure log: the ledger and the embedding caches."""
 
+import logging
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -13,7 +14,14 @@ from fedrouter.client.identity.missing_queries import MissingQueries
 from fedrouter.client.ledger.retirement import find_erased_queries, find_known_identifiers, withdraw_queries
 from fedrouter.client.ledger.state import LABEL_BITS, NO_INDEX, Ledger, WithholdReason
 from fedrouter.client.ledger.store import LedgerStore
-from fedrouter.client.upload.release_records import save_release_inputs
+from fedrouter.client.upload.pass_inputs import load_held_pass
+from fedrouter.client.upload.release_records import (
+    ReleaseInputs,
+    find_next_change,
+    find_record_directory,
+    restore_recorded_erasures,
+    save_release_inputs,
+)
 from fedrouter.embedders.cache import (
     QUERY_ID_MASK,
     erase_cached_embeddings,
@@ -24,6 +32,8 @@ from fedrouter.embedders.cache import (
 from fedrouter.formats.erasure_log import ErasedSet, ErasureEntry, StoreMatches
 from fedrouter.formats.signatures import compute_digest
 from fedrouter.numerics.arrays import Array
+
+logger = logging.getLogger(__name__)
 
 
 class CacheRecords:
@@ -88,18 +98,44 @@ class LedgerRecords:
         return record_count
 
 
-def finish_erasures(store: LedgerStore) -> None:
-    """Apply the entries that a killed erasure has left, or that a restored ledger lacks. Call this with the lock."""
-    log, applied_entries = store.erasure_log, store.load_header().erasures
-    log.append_entries(applied_entries)
-    entries = [entry for entry in log.read_entries() if entry not in applied_entries]
+def repeat_erasure(store: LedgerStore, record: ReleaseInputs) -> None:
+    """Apply an erasure that followed the latest release of this ledger in another copy of it."""
+    directories = select_writable_caches(list_cache_directories(store.directory))
+    (records := LedgerRecords(store, directories)).ledger.header.add_erasures(record.erasures)
+    records.redact_records(record.erasures[0])
+    store.erasure_log.apply_entry(record.erasures[0], [CacheRecords(directories)])
+    logger.warning("the ledger was an old copy, and has repeated its lost erasure")
+
+
+def finish_erasures(store: LedgerStore, *, may_catch_up: bool = False) -> None:
+    """Apply the entries that a killed erasure has left, or that a restored ledger lacks. Call this with the lock.
+
+    With `may_catch_up`, stop at a recorded erasure that followed a pass or an answer which the ledger lacks: those
+    can be repeated only before it. Readers of the log omit its rows meanwhile. A caller that releases sums must not
+    pass `may_catch_up`.
+    """
+    if not store.ledger_path.exists():
+        return
+    log, header = store.erasure_log, store.load_header()
+    log.append_entries(header.erasures)
+    releases = restore_recorded_erasures(store, header, directory := find_record_directory(store))
+    while any(record.erasures and record.release.sequence > header.sequence for record in releases):
+        record = find_next_change(header, releases)
+        if not (record and record.erasures and directory) or load_held_pass(directory, header):
+            if may_catch_up:
+                return
+            break
+        repeat_erasure(store, record)
+        header = store.load_header()
+    entries = [entry for entry in log.read_entries() if entry not in header.erasures]
     has_work = entries or any(entry.identifiers for entry in log.list_incomplete_entries(CacheRecords.name))
     directories = select_writable_caches(list_cache_directories(store.directory)) if has_work else []
     if entries:
         records = LedgerRecords(store, directories)
         for entry in entries:
             records.redact_records(entry)
-    for entry in log.list_incomplete_entries(CacheRecords.name):
+    # A backup that was copied over the directory has brought back vectors of entries that are marked complete.
+    for entry in dict.fromkeys([*entries, *log.list_incomplete_entries(CacheRecords.name)]):
         # Without identifiers, an entry only describes vectors that a pass deletes once the ledger has linked them.
         log.apply_entry(entry, [CacheRecords(directories if entry.identifiers else ())])
 

@@ -169,7 +169,7 @@ class LedgerStore:
                 is_outdated = file.read(len(_FORMAT.magic) + 2) in _EARLIER_FORMATS
             if is_outdated:
                 self.save_ledger(self.load_ledger())
-            finish_erasures(self)
+            finish_erasures(self, may_catch_up=True)
 
     def load_header(self) -> LedgerHeader:
         return self._load_manifest()[0].header if self._has_ledger() else self._create_first_header()

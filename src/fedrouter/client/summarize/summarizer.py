@@ -23,6 +23,7 @@ from fedrouter.client.erasure.exclusion import (
     withhold_cut_queries,
 )
 from fedrouter.client.erasure.log_location import record_log_location
+from fedrouter.client.erasure.stores import finish_erasures
 from fedrouter.client.identity.feedback_copies import FeedbackCopies
 from fedrouter.client.ledger.cell_costs import CostBases
 from fedrouter.client.ledger.cells import CellCutter, compute_current_values
@@ -165,6 +166,7 @@ def summarize_log(
     check_type("settings", settings, ReleaseSettings)
     store = LedgerStore(parse_path("state_directory", state_directory))
     with store.hold_lock():
+        finish_erasures(store)
         source = open_source(log, log_config, store, embedding_space.name if embedding_space else None)
         record_log_location(store, log, log_config)
         pool, tasks = parse_model_pool(models), None if tasks is None else parse_tasks(tasks)

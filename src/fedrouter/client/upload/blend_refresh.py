@@ -10,7 +10,7 @@ from typing import NamedTuple
 from fedrouter.client.evaluation.blend_sample import create_blend
 from fedrouter.client.logs.config import load_log_config
 from fedrouter.client.logs.firm_log import open_filtered_log
-from fedrouter.client.upload.session import fetch_table, open_session
+from fedrouter.client.upload.session import LedgerSession, fetch_table, open_session
 from fedrouter.errors import FedRouterError
 from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.files import BLEND_FILE_NAME, write_file_atomically
@@ -31,6 +31,7 @@ class BlendRefresher:
     """Writes the blend into `state_directory` and the nodes' `data_directories`, and passes it to `send_blend`.
 
     `read_node_table` returns the table of a version from one of the given directories, or no bytes.
+    `catch_up_ledger` updates a restored backup, which is otherwise refused until an upload has done that.
     """
 
     log: Path
@@ -42,6 +43,7 @@ class BlendRefresher:
     store_url: str | None = None
     cost_weight: float | None = None
     read_node_table: Callable[[Sequence[Path], int], bytes] | None = None
+    catch_up_ledger: Callable[[LedgerSession], None] | None = None
     _prepared: _PreparedBlend | None = field(default=None, init=False)
 
     def prepare_blend(self, connection: CoordinatorConnection) -> str | None:
@@ -62,8 +64,10 @@ class BlendRefresher:
         with open_session(connection, self.state_directory, self.store_url) as session:
             if (table := fetch_table(connection, session.status, self.state_directory, read_table)) is None:
                 return None
+            if self.catch_up_ledger:
+                self.catch_up_ledger(session)
             # A missing or old ledger lacks the erasures since.
-            session.check_ledger(header := session.store.load_header())
+            header = session.load_current_header()
             basis = table.header.models, table.header.embedding_space, table.header.embedder
             if prepared and prepared.basis == basis:
                 return prepared

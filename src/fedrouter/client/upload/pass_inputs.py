@@ -8,10 +8,11 @@ import os
 from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
+from typing import Literal
 
 import msgspec
 
-from fedrouter.client.ledger.state import Release
+from fedrouter.client.ledger.state import Ledger, LedgerHeader
 from fedrouter.client.log_source import LogSource, is_append_only
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.formats.federation import ModelSpec
@@ -57,16 +58,23 @@ class PassInputs(msgspec.Struct, frozen=True):
         return self.sizes.get(_compute_key(log, path), 0)
 
 
-def save_pass_inputs(
-    log: Path, source: LogSource, release: Release, start_ms: int, status: FederationStatus, settings: ReleaseSettings
-) -> None:
-    """The upload does not depend on this, so a read-only log is no error."""
+class HeldPass(msgspec.Struct, frozen=True):
+    """A pass that was committed for its holds and had nothing to release. It has no sequence number and no receipt."""
+
+    inputs: PassInputs
+    held_digest: str
+    format_version: Literal[1] = 1
+
+
+def create_pass_inputs(
+    log: Path, source: LogSource, start_ms: int, end_ms: int, status: FederationStatus, settings: ReleaseSettings
+) -> PassInputs:
     assert hasattr(source, "list_file_sizes") and hasattr(source, "list_key_ids")
     settings = replace(settings, append_only=is_append_only(source, settings))
-    inputs = PassInputs(
+    return PassInputs(
         sizes={_compute_key(log, path): size for path, size in source.list_file_sizes().items()},
         start_ms=start_ms,
-        end_ms=release.time_ms,
+        end_ms=end_ms,
         table_version=status.table_version,
         discarded_periods=status.discarded_periods,
         key_ids=source.list_key_ids(),
@@ -74,9 +82,42 @@ def save_pass_inputs(
         tasks=status.tasks,
         limits=Limits(*(getattr(settings, name) for name in Limits.__struct_fields__)),
     )
+
+
+def save_pass_inputs(log: Path, upload_digest: str, inputs: PassInputs) -> None:
+    _save_record(log, f"{upload_digest}.v2.json", inputs)
+
+
+def save_held_pass(log: Path, header: LedgerHeader, held_pass: HeldPass) -> None:
+    """`header` is the ledger's before the pass."""
+    _save_record(log, _get_held_pass_name(header), held_pass)
+
+
+def load_held_pass(directory: Path, header: LedgerHeader) -> HeldPass | None:
+    """Return the pass that followed the latest release and the holds of `header`."""
+    with suppress(OSError, msgspec.DecodeError):
+        return msgspec.json.decode((directory / _get_held_pass_name(header)).read_bytes(), type=HeldPass)
+    return None
+
+
+def compute_held_digest(ledger: Ledger, hold_count: int) -> str:
+    """Return a keyed digest of the queries of the holds after the first `hold_count`, in any order."""
+    evaluations = ledger.evaluations.values
+    signature_sums = ledger.signatures.values[evaluations["query"][evaluations["hold_id"] > hold_count]].sum(axis=0)
+    holds = [(hold.cause, hold.evaluation_count) for hold in ledger.header.holds[hold_count:]]
+    return compute_digest(msgspec.json.encode([ledger.header.text_key, holds, signature_sums.tolist()]))
+
+
+def _get_held_pass_name(header: LedgerHeader) -> str:
+    key = header.text_key, [release.ledger_digest for release in header.releases[-1:]], len(header.holds)
+    return f"{compute_digest(msgspec.json.encode(key))}.held"
+
+
+def _save_record(log: Path, name: str, record: PassInputs | HeldPass) -> None:
+    """The upload does not depend on this, so a read-only log is no error."""
     try:
         directory = create_private_directory(get_record_directory(log))
-        write_file_atomically(directory / f"{release.upload_digest}.v2.json", msgspec.json.encode(inputs))
+        write_file_atomically(directory / name, msgspec.json.encode(record))
         for path in sorted(directory.iterdir(), key=os.path.getmtime)[:-_MAX_RECORD_COUNT]:
             path.unlink()
     except OSError as error:

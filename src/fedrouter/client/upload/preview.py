@@ -102,8 +102,7 @@ def preview_upload(
         CoordinatorConnection(credentials) as connection,
         open_session(connection, state_directory, store_url) as session,
     ):
-        header, source = session.store.load_header(), open_source(log, log_config, session.store)
-        session.check_ledger(header)
+        source, header = open_source(log, log_config, session.store), session.load_current_header()
         settings = apply_federation_floors(session, settings)
         pending = load_pending_upload(session, header, source, settings)
         if pending and not session.store.load_receipt(pending.sequence):

@@ -77,17 +77,46 @@ def load_later_releases(directory: Path, header: LedgerHeader, ledger_digest: st
     """Return, in order, the releases after those of `header` up to `ledger_digest`, or none if a record is missing."""
     records, cipher = list[ReleaseInputs](), _create_cipher(header)
     while ledger_digest != header.releases[-1].ledger_digest:
-        try:
-            content = _get_path(directory, ledger_digest).read_bytes()
-            content = cipher.decrypt(content[:_NONCE_SIZE], content[_NONCE_SIZE:], None)
-            record = msgspec.json.decode(content, type=ReleaseInputs)
-        except (OSError, InvalidTag, ValueError):
-            return []
-        if record.release.ledger_digest != ledger_digest:
+        record = _load_record(_get_path(directory, ledger_digest), cipher)
+        if record is None or record.release.ledger_digest != ledger_digest:
             return []
         records.append(record)
         ledger_digest = record.previous_digest
     return records[::-1]
+
+
+def _load_missing_releases(directory: Path, header: LedgerHeader) -> list[ReleaseInputs]:
+    """Return the records whose release `header` lacks, by sequence number. The coordinator may know none of them."""
+    paths, cipher = set[Path](), _create_cipher(header)
+    with suppress(OSError):
+        paths.update(directory.glob("*.release"))
+    paths.difference_update(_get_path(directory, release.ledger_digest) for release in header.releases)
+    records = filter(None, (_load_record(path, cipher) for path in sorted(paths)))
+    return sorted(records, key=lambda record: record.release.sequence)
+
+
+def find_next_change(header: LedgerHeader, records: list[ReleaseInputs]) -> ReleaseInputs | None:
+    """Return the erasure or answer that follows the latest release of `header`, if no other record does."""
+    successors = [record for record in records if record.previous_digest == header.releases[-1].ledger_digest]
+    return successors[0] if len(successors) == 1 and successors[0].release.kind != "upload" else None
+
+
+def restore_recorded_erasures(store: LedgerStore, header: LedgerHeader, directory: Path | None) -> list[ReleaseInputs]:
+    """Append the erasures in `directory` that `header` lacks to the erasure log. Return all records that it lacks."""
+    records = _load_missing_releases(directory, header) if directory and header.releases else []
+    if entries := [entry for record in records for entry in record.erasures if entry != ErasureEntry()]:
+        store.erasure_log.append_entries(entries)
+    return records
+
+
+def _load_record(path: Path, cipher: AESGCM) -> ReleaseInputs | None:
+    """Return None if the file is missing, damaged or another ledger's."""
+    try:
+        content = path.read_bytes()
+        content = cipher.decrypt(content[:_NONCE_SIZE], content[_NONCE_SIZE:], None)
+        return msgspec.json.decode(content, type=ReleaseInputs)
+    except (OSError, InvalidTag, ValueError):
+        return None
 
 
 def _create_cipher(header: LedgerHeader) -> AESGCM:

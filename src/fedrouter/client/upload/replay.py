@@ -8,14 +8,14 @@ import logging
 import os
 import sys
 from collections.abc import Callable, Iterator
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
 from msgspec.structs import replace
 
-from fedrouter.client.erasure.cache_locations import list_cache_directories, select_writable_caches
 from fedrouter.client.erasure.exclusion import record_erased_texts
-from fedrouter.client.erasure.stores import LedgerRecords, finish_erasures
+from fedrouter.client.erasure.stores import repeat_erasure
 from fedrouter.client.ledger.holds import resolve_hold
 from fedrouter.client.ledger.state import Ledger, LedgerHeader
 from fedrouter.client.ledger.store import LedgerStore
@@ -23,10 +23,23 @@ from fedrouter.client.log_source import LogSource
 from fedrouter.client.settings import AGE_STEP_MS, ReleaseSettings
 from fedrouter.client.summarize.space_change import get_text_embedder
 from fedrouter.client.summarize.summarizer import open_source
-from fedrouter.client.upload.pass_inputs import PassInputs, get_record_directory, load_pass_inputs
-from fedrouter.client.upload.release_records import ReleaseInputs, load_later_releases
+from fedrouter.client.upload.pass_inputs import (
+    HeldPass,
+    PassInputs,
+    compute_held_digest,
+    get_record_directory,
+    load_held_pass,
+    load_pass_inputs,
+)
+from fedrouter.client.upload.release_records import (
+    ReleaseInputs,
+    find_next_change,
+    load_later_releases,
+    restore_recorded_erasures,
+)
 from fedrouter.client.upload.session import LedgerSession
-from fedrouter.errors import InvalidLogError
+from fedrouter.errors import FedRouterError, InvalidLogError
+from fedrouter.formats.erasure_log import ErasedSet
 from fedrouter.formats.federation import get_time_ms
 from fedrouter.formats.files import PathLike
 from fedrouter.formats.messages import AcknowledgedUpload, FederationStatus, OpenRound
@@ -47,24 +60,35 @@ def replay_lost_uploads(
 
     `summarize_again` must use `session.status`, which this sets to that of each lost round.
     """
-    status, log_path = session.status, Path(log) if isinstance(log, str | os.PathLike) else None
-    record_directory = get_record_directory(log_path) if log_path else None
-    releases = list_lost_releases(session, session.store.load_header(), record_directory)
+    store, status = session.store, session.status
+    log_path = Path(log) if isinstance(log, str | os.PathLike) else None
+    directory = get_record_directory(log_path) if log_path else None
+    releases = list_lost_releases(session, header := store.load_header(), directory)
+    records = restore_recorded_erasures(store, header, directory)
+
+    def replay_held_passes() -> None:
+        """A pass that gives other holds is left out. It has released nothing, so only a later release can differ."""
+        while directory and (held_pass := load_held_pass(directory, header := store.load_header())):
+            if header.embedding_space != status.embedding_space:
+                return
+            source = next(_open_earlier_logs(store, log, log_config, held_pass.inputs, 0), None)
+            session.status = _get_recorded_status(status, OpenRound(0, 0, status.models), held_pass.inputs)
+            if not (source and _replay_held_pass(store, held_pass, source, summarize_again)):
+                return
+
     try:
-        for index, (upload, record) in enumerate(releases):
+        for upload, record in releases:
+            replay_held_passes()
             if upload is None:
                 assert record is not None
-                if not _replay_change(session.store, record):
+                if not _replay_change(store, record):
                     return
                 continue
             inputs = load_pass_inputs(log_path, upload.receipt.upload_digest) if log_path else None
-            precedes_erasure = any(later and later.erasures for _, later in releases[index:])
             attempts = (
                 (source, earlier_status, earlier_inputs)
                 for earlier_inputs in _list_earlier_inputs(upload, inputs, settings)
-                for source in _open_earlier_logs(session, log, log_config, upload, inputs)
-                # A pass from before an erasure would send the erased texts to a hosted embedder.
-                if not (precedes_erasure and _has_hosted_embedder(source))
+                for source in _open_earlier_logs(store, log, log_config, inputs, upload.end_ms)
                 for earlier_status in _list_earlier_statuses(status, upload, inputs)
             )
             for source, session.status, earlier_inputs in attempts:
@@ -75,6 +99,12 @@ def replay_lost_uploads(
             logger.warning(
                 "the ledger was an old copy, and has repeated the upload of round_id=%d", upload.receipt.round_id
             )
+        # The coordinator learns of an answer, or of an erasure without credentials, only with the next upload.
+        # The ledger is usable without these steps: it then asks again, and applies the erasure log before a pass.
+        with suppress(FedRouterError):
+            replay_held_passes()
+            while (record := find_next_change(store.load_header(), records)) and _replay_change(store, record):
+                replay_held_passes()
     finally:
         session.status = status
 
@@ -105,26 +135,42 @@ def list_lost_releases(
 def _replay_change(store: LedgerStore, record: ReleaseInputs) -> bool:
     """Apply an erasure or the answer to a hold again. Return False if the ledger lacks the hold that was answered."""
     if record.release.kind == "erasure":
-        directories = select_writable_caches(list_cache_directories(store.directory))
-        (records := LedgerRecords(store, directories)).ledger.header.add_erasures(record.erasures)
-        records.redact_records(record.erasures[0])
-        finish_erasures(store)
-    else:
-        ledger = store.load_ledger()
-        # A pass that had nothing to release leaves holds, but no record. The digest covers the size of the hold.
-        if max(record.resolutions) > len(ledger.header.holds):
-            return False
-        for hold_id, resolution in record.resolutions.items():
-            resolve_hold(ledger, hold_id, resolution)
-        if ledger.header.releases[-1].ledger_digest != record.release.ledger_digest:
-            return False
-        store.save_ledger(ledger)
-    logger.warning("the ledger was an old copy, and has repeated its lost %s", record.release.kind)
+        repeat_erasure(store, record)
+        return True
+    ledger = store.load_ledger()
+    # The digest covers the size of the hold.
+    if max(record.resolutions) > len(ledger.header.holds):
+        return False
+    for hold_id, resolution in record.resolutions.items():
+        resolve_hold(ledger, hold_id, resolution)
+    if ledger.header.releases[-1].ledger_digest != record.release.ledger_digest:
+        return False
+    store.save_ledger(ledger)
+    logger.warning("the ledger was an old copy, and has repeated its lost resolution")
     return True
 
 
-def _has_hosted_embedder(source: LogSource) -> bool:
-    return bool((embedder := get_text_embedder(source)) and embedder.provider)
+def _replay_held_pass(
+    store: LedgerStore,
+    held_pass: HeldPass,
+    source: LogSource,
+    summarize_again: Callable[[Ledger, LogSource, PassInputs], Summary],
+) -> bool:
+    """Commit the pass if it holds the same queries and has nothing to release, and return whether it did."""
+    hold_count = len(store.load_header().holds)
+
+    def hold_rows(ledger: Ledger) -> bool:
+        try:
+            summarize_again(ledger, source, held_pass.inputs)
+        except InvalidLogError as error:
+            return error.code == "too_few_queries" and compute_held_digest(ledger, hold_count) == held_pass.held_digest
+        return False
+
+    ledger, is_repeated = store.run_pass(hold_rows)
+    if is_repeated:
+        record_erased_texts(ledger, source)
+        store.save_ledger(ledger)
+    return is_repeated
 
 
 def _list_earlier_inputs(
@@ -143,34 +189,45 @@ def _list_earlier_statuses(
     status: FederationStatus, upload: AcknowledgedUpload, inputs: PassInputs | None
 ) -> list[FederationStatus]:
     """Return the recorded status of `upload`, or else one for each table that was in force during its round."""
-    open_round = OpenRound(upload.receipt.round_id, upload.end_ms, (inputs and inputs.models) or upload.models)
-    status = replace(status, open_round=open_round, table_digest=None)
+    status = _get_recorded_status(status, OpenRound(upload.receipt.round_id, upload.end_ms, upload.models), inputs)
     if inputs and inputs.start_ms:
-        periods = inputs.discarded_periods
-        return [replace(status, table_version=inputs.table_version, discarded_periods=periods, tasks=inputs.tasks)]
+        return [status]
     return [replace(status, table_version=version) for version in (upload.table_version, *upload.later_table_versions)]
 
 
-def _open_earlier_logs(
-    session: LedgerSession,
-    log: PathLike | LogSource,
-    log_config: PathLike | None,
-    upload: AcknowledgedUpload,
-    inputs: PassInputs | None,
-) -> Iterator[LogSource]:
-    """Yield what the log may have been at `upload`: its files at their recorded sizes, or all of it."""
-    if isinstance(log, str | os.PathLike):
-        # Imported on use, as in `open_source`.
-        from fedrouter.client.logs.firm_log import open_filtered_log
+def _get_recorded_status(
+    status: FederationStatus, open_round: OpenRound, inputs: PassInputs | None
+) -> FederationStatus:
+    open_round = replace(open_round, models=(inputs and inputs.models) or open_round.models)
+    status = replace(status, open_round=open_round, table_digest=None)
+    if not (inputs and inputs.start_ms):
+        return status
+    periods = inputs.discarded_periods
+    return replace(status, table_version=inputs.table_version, discarded_periods=periods, tasks=inputs.tasks)
 
-        source = open_filtered_log(log, log_config, session.store, session.store.load_header())
-        if inputs:
-            source.limit_files(partial(inputs.get_file_size, Path(log)), inputs.key_ids)
-        else:
-            # A read-only log has no record. Its files from before the round's end may then be the right ones.
-            source.limit_files(lambda path: sys.maxsize * (1000 * path.stat().st_mtime <= upload.end_ms))
-        yield source
-    yield open_source(log, log_config, session.store)
+
+def _open_earlier_logs(
+    store: LedgerStore, log: PathLike | LogSource, log_config: PathLike | None, inputs: PassInputs | None, end_ms: int
+) -> Iterator[LogSource]:
+    """Yield what the log may have been at a pass before `end_ms`: its files at their recorded sizes, or all of it."""
+    # Imported on use, as in `open_source`.
+    from fedrouter.client.logs import FileLog
+
+    header = store.load_header()
+    precedes_erasure = any(entry not in header.erasures for entry in store.erasure_log.read_entries())
+    log_path = Path(log) if isinstance(log, str | os.PathLike) else None
+    for limited_path in dict.fromkeys([log_path, None]):
+        source = open_source(log, log_config, store)
+        if source is not log and isinstance(source, FileLog):
+            source.erased_set = ErasedSet(header.erasures)
+            if limited_path and inputs:
+                source.limit_files(partial(inputs.get_file_size, limited_path), inputs.key_ids)
+            elif limited_path:
+                # A read-only log has no record. Its files from before the round's end may then be the right ones.
+                source.limit_files(lambda path: sys.maxsize * (1000 * path.stat().st_mtime <= end_ms))
+        # The pass would send the erased texts to a hosted embedder.
+        if not (precedes_erasure and (embedder := get_text_embedder(source)) and embedder.provider):
+            yield source
 
 
 def _replay_upload(

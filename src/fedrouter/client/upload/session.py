@@ -6,6 +6,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from fedrouter.client.erasure.stores import finish_erasures
 from fedrouter.client.grade_copy import update_grade_copy
 from fedrouter.client.ledger.checkpoint import Checkpoint, get_checkpoint_path, load_checkpoint
 from fedrouter.client.ledger.state import LedgerHeader, Release
@@ -125,6 +126,12 @@ class LedgerSession:
     def last_known_sequence(self) -> int:
         return max(self.status.ledger_sequence, self._checkpoint.sequence if self._checkpoint else 0)
 
+    def load_current_header(self) -> LedgerHeader:
+        """Call `check_ledger`, then apply the erasures that have waited for a catch-up. This requires the lock."""
+        self.check_ledger(self.store.load_header())
+        finish_erasures(self.store)
+        return self.store.load_header()
+
     def check_ledger(self, header: LedgerHeader) -> None:
         """Refuse a missing or old ledger, which would release some queries a second time in other groups."""
         recorded = self._require_checkpoints(header)
@@ -166,10 +173,11 @@ class LedgerSession:
     def _require_checkpoint(self, header: LedgerHeader, checkpoint: Checkpoint, holder: str) -> None:
         if not checkpoint.is_in_ledger(header):
             problem = f"is an old or diverged copy with ledger_sequence={header.sequence}"
+            advice = "unless `fedrouter client upload` brings it up to date, " if header.releases else ""
             raise LedgerError(
                 f"the ledger in state_directory={str(self.store.directory)!r} "
                 f"{problem if header.releases else 'is missing'}, but {holder} "
-                f"ledger_sequence={checkpoint.sequence} for this firm; {RESET_ADVICE}"
+                f"ledger_sequence={checkpoint.sequence} for this firm; {advice}{RESET_ADVICE}"
             )
 
     def _save_checkpoint(self, checkpoint: Checkpoint) -> None:
