@@ -1,4 +1,4 @@
-# Calls without an output limit wait under a small budget (open)
+# Calls without an output limit wait under a small budget
 
 **Found by** an independent tester.
 
@@ -15,13 +15,20 @@ output tokens. Before [such calls reserved a bound](bug-long-answers-exceed-budg
 
 **Cause.** Each call reserves 131,072 output tokens, 175 times what it cost here.
 
-**Attempt.** Reserving 8,192 tokens again passes this test, and fails
+**First attempt.** Reserving 8,192 tokens again passes this test, and fails
 `test_concurrent_answers_of_a_record_length_stay_within_a_budget`. Until an answer ends, a gateway cannot tell a burst of short
 answers, which should all run, from a burst of long ones, which would exceed the budget. It keeps the budget.
 
 Not built: let the calls that have waited reserve only the dearest call so far, once another call has ended. That would serve
 the burst in two turns. But the shortest answers end first, so a burst of mixed lengths could exceed the budget.
 
-**Workaround.** Set `max_tokens` in the request, or in the upstream's `parameters`.
+**Fix.** The gateway [imposes a limit](imposed-limit.md) on calls that would crowd a budget, and repeats a call that reaches it.
+On real processes, each row above now takes 10.0 to 10.4 s, with every request answered.
 
-**Test.** `test_short_answers_without_an_output_limit_run_together_under_a_small_budget`, a strict xfail.
+**Cost.** A truncated answer is billed, and a stream under an imposed limit arrives only at its end.
+
+**Still open** for a call that cannot be repeated, because a discarded answer would stay in its `conversation`, or its provider would
+run a tool twice. The plug-in imposes no limit either.
+
+**Tests.** `test_short_answers_without_an_output_limit_run_together_under_a_small_budget`, `tests/integration/gateway/test_imposed_limit.py`,
+and the strict xfail `test_short_answers_that_cannot_be_repeated_run_together_under_a_small_budget`.

@@ -51,7 +51,7 @@ class Attempt(msgspec.Struct, frozen=True):
     """One decision and the call that follows it. `probed_scopes` are those in which its circuit was open.
 
     `estimate` is recorded if the call may have been billed, but nothing is known of its answer. `tariff` is that at
-    the time of the decision.
+    the time of the decision. A positive `output_limit` must be sent, because the budgets cover no longer answer.
     """
 
     decision: DecisionReport
@@ -60,6 +60,7 @@ class Attempt(msgspec.Struct, frozen=True):
     estimate: UsageRecord
     tariff: Tariff | None
     endpoint: ModelEndpoint
+    output_limit: int = 0
 
 
 class RoutedRequest(BudgetedChoice):
@@ -71,8 +72,8 @@ class RoutedRequest(BudgetedChoice):
     """
 
     __slots__ = (
-        "_api", "_attempt", "_errors", "_header_lines", "_needs_lookup", "_reservation", "_turn_owner", "caller",
-        "conversation_tag", "is_retry", "records",
+        "_api", "_attempt", "_errors", "_header_lines", "_needs_lookup", "_output_limit", "_reservation",
+        "_turn_owner", "conversation_tag", "is_retry", "records",
     )  # fmt: skip
 
     def __init__(
@@ -83,9 +84,11 @@ class RoutedRequest(BudgetedChoice):
         super().__init__(owner, create_profile(api, fields, caller.key), options, header_lines)
         self._api, self.is_retry, self.conversation_tag = api, False, 0
         self.find_field_use = functools.partial(find_field_use, api, fields, self.profile.features)
+        self.may_impose_limit = _return_false
         self.records: list[UsageRecord] = []
         # Of the attempt that is being started.
         self._reservation: Reservation | None = None
+        self._output_limit = 0
         self._attempt: tuple[DecisionReport, list[Scope], UsageRecord, Tariff | None, ModelEndpoint] | None = None
         # The name of the endpoint that failed, or of the model that refused.
         self._errors: list[tuple[str, ErrorKind]] = []
@@ -184,7 +187,7 @@ class RoutedRequest(BudgetedChoice):
             self._rejected_preferences, may_be_stale = (), False
             try:
                 if owner.usage.has_budget:
-                    self._reservation = await self._reserve_budget(self.caller, likely_amount)
+                    self._reservation = await self._reserve_budget(likely_amount)
                 await owner.decisions.add_item(self)
             except BudgetExhaustedError as error:
                 if likely_amount < math.inf:
@@ -208,7 +211,7 @@ class RoutedRequest(BudgetedChoice):
             owner.stalls.exempt_call(call)
         if (turn := self.previous_turn) is not None:
             call.is_held = turn.model == report.model and self.profile.is_exchange()
-        return Attempt(report, call, probed_scopes, estimate, tariff, endpoint)
+        return Attempt(report, call, probed_scopes, estimate, tariff, endpoint, self._output_limit)
 
     def create_query(self, probe_times_by_scope: ProbeTimes) -> Query:
         self._probe_times_by_scope, self._preferences, self._decision_time = probe_times_by_scope, [], time.monotonic()
@@ -240,9 +243,8 @@ class RoutedRequest(BudgetedChoice):
         )  # fmt: skip
         failed_models[model], tariff = False, self._pool.tariffs.get(model)
         estimate = self._create_record(report, None, tariff)
-        reservation, self._reservation, amount = self._reservation, None, 0.0
-        if reservation is not None:
-            amount = self._compute_reservation(model) if self._has_known_cost(model) else reservation.amount
+        reservation, self._reservation = self._reservation, None
+        amount, self._output_limit = (0.0, 0) if reservation is None else self._size_call(reservation, model, endpoint)
         owner.usage.start_call(estimate, reservation, amount)
         self._tried_domains += (endpoint.failure_domain,)
         self._attempt = report, probed_scopes, estimate, tariff, endpoint
@@ -267,6 +269,16 @@ class RoutedRequest(BudgetedChoice):
         is_billed = may_be_billed or bool(reported and reported.cost)
         if record := self._owner.usage.end_call(attempt.estimate.decision_id, is_billed, reported, is_sent):
             self.records.append(record)
+
+    def discard_answer(self, attempt: Attempt, answer: Answer) -> None:
+        """In place of `record_usage`, for an answer that has reached `output_limit`."""
+        answer.usage.output_tokens = answer.usage.output_tokens or attempt.output_limit
+        self._append_answer(self._create_record(attempt.decision, answer, attempt.tariff).mark_unanswered())
+
+    def allow_unlimited_repeat(self, attempt: Attempt) -> None:
+        """The next attempt may go to the same endpoint, and waits until the budgets cover an answer of any length."""
+        self.may_impose_limit = _return_false
+        self.allow_repeat(attempt)
 
     def end_token_count(self, attempt: Attempt, is_sent: bool) -> None:
         """In place of `end_attempt`, for a call that only counts tokens."""
@@ -334,9 +346,14 @@ class RoutedRequest(BudgetedChoice):
             self._owner.conversations.publish_turns()
 
     def record_usage(self, attempt: Attempt, answer: Answer) -> UsageRecord:
-        self._owner.usage.append_record(record := self._create_record(attempt.decision, answer, attempt.tariff))
-        self.records.append(record)
+        self._append_answer(record := self._create_record(attempt.decision, answer, attempt.tariff))
         return record
+
+    def _append_answer(self, record: UsageRecord) -> None:
+        self._owner.usage.append_record(record)
+        self.records.append(record)
+        if self._owner.usage.has_budget and not self.profile.max_output_tokens:
+            self._owner.output_limits.record_answer(self.caller.key, record.output_tokens // self.profile.answer_count)
 
     async def _record_embedding(self, provider: str) -> None:
         """A hosted embedder receives the text before there is a decision."""
@@ -390,6 +407,10 @@ class RoutedRequest(BudgetedChoice):
             # Under another ID, feedback cannot take the cost of all answers for that of one.
             record = replace(record, decision_id=f"{record.decision_id}-all")
         return record
+
+
+def _return_false() -> bool:
+    return False
 
 
 @functools.lru_cache(256)

@@ -134,8 +134,9 @@ def open_text_router(publisher, open_router):
     return open_function
 
 
-def start_turn(text_router, messages, identifiers=(), **options):
+def start_turn(text_router, messages, identifiers=(), may_impose_limit=False, **options):
     routing = RoutedRequest(text_router, CHAT_API, {"messages": messages}, RouteOptions(**options))
+    routing.may_impose_limit = lambda: may_impose_limit
     routing.record_turn(attempt := asyncio.run(routing.start_attempt(messages)), identifiers)
     return routing, attempt
 
@@ -154,6 +155,7 @@ def test_budget_reserves_an_endpoints_fixed_limit_and_tier(open_text_router):
 def reserve_call(text_router, **fields):
     """Return the USD that the budget holds for the call."""
     routing = RoutedRequest(text_router, CHAT_API, {"messages": MESSAGES, **fields}, RouteOptions())
+    routing.may_impose_limit = lambda: True
     with mock.patch.object(text_router.usage, "start_call", wraps=text_router.usage.start_call) as start_call:
         asyncio.run(routing.start_attempt(MESSAGES))
     return start_call.call_args.args[1].amount
@@ -200,13 +202,57 @@ def test_concurrent_answers_of_a_record_length_stay_within_a_budget(open_text_ro
     assert sum(routing.record_usage(attempt, answer).cost for routing, attempt in calls) <= 0.101
 
 
-@pytest.mark.xfail(strict=True, raises=RetryLaterError, reason="each call without an output limit reserves its bound")
 def test_short_answers_without_an_output_limit_run_together_under_a_small_budget(open_text_router):
     (text_router := open_text_router(1)).usage.set_firm_budget(0.5)
     (answer := Answer(CHAT_API)).usage.read_usage({"prompt_tokens": 750, "completion_tokens": 500})
     with mock.patch.object(recorder_module, "_ADMISSION_TIMEOUT_SECONDS", 1):
-        calls = [start_turn(text_router, MESSAGES) for _ in range(32)]
+        calls = [start_turn(text_router, MESSAGES, may_impose_limit=True) for _ in range(32)]
+    assert [attempt.output_limit for _, attempt in calls] == [0] + [8192] * 31
     assert sum(routing.record_usage(attempt, answer).cost for routing, attempt in calls) == pytest.approx(0.04)
+
+
+@pytest.mark.xfail(strict=True, raises=RetryLaterError, reason="a call without an imposed limit reserves its bound")
+def test_short_answers_that_cannot_be_repeated_run_together_under_a_small_budget(open_text_router):
+    (text_router := open_text_router(1)).usage.set_firm_budget(0.5)
+    with mock.patch.object(recorder_module, "_ADMISSION_TIMEOUT_SECONDS", 1):
+        assert len([start_turn(text_router, MESSAGES) for _ in range(32)]) == 32
+
+
+def test_imposed_limit_follows_the_length_of_recent_answers(open_text_router):
+    def record_answers(output_tokens, answer_count):
+        """Return the limit of the next call."""
+        (answer := Answer(CHAT_API)).usage.read_usage({"prompt_tokens": 750, "completion_tokens": output_tokens})
+        for _ in range(answer_count):
+            routing, attempt = start_turn(text_router, MESSAGES, may_impose_limit=True)
+            routing.record_usage(attempt, answer)
+        routing, attempt = start_turn(text_router, MESSAGES, may_impose_limit=True)
+        routing.end_attempt(attempt, may_be_billed=False)
+        return attempt.output_limit
+
+    (text_router := open_text_router(1)).usage.set_firm_budget(0.5)
+    start_turn(text_router, MESSAGES)
+    assert [record_answers(*entry) for entry in ((12_288, 1), (12_288, 2), (1, 120))] == [16_384, 24_576, 8192]
+
+
+def test_call_of_a_cheap_model_gets_no_limit_for_the_bound_of_an_expensive_one(open_text_router):
+    models = {name: ModelSettings(input_price=price, output_price=price) for name, price in (("a", 10), ("b", 0.1))}
+    text_router = open_text_router(1)
+    endpoints = {name: text_router.endpoints_by_model[name] for name in models}
+    text_router.apply_settings(models, RoutingSettings(monthly_budget=2, cost_weight=1e6), endpoints)
+    attempts = [start_turn(text_router, MESSAGES, may_impose_limit=True, explore=False)[1] for _ in range(8)]
+    assert {(attempt.decision.model, attempt.output_limit) for attempt in attempts} == {("b", 0)}
+
+
+def test_short_answers_without_an_output_limit_run_together_on_a_lease(open_text_router):
+    (text_router := open_text_router(1)).usage.set_firm_budget(1)
+    routing, attempt = start_turn(text_router, MESSAGES)
+    (answer := Answer(CHAT_API)).usage.read_usage({"prompt_tokens": 750, "completion_tokens": 500})
+    routing.record_usage(attempt, answer)
+    (writer := text_router.usage.start_syncing()).commit_now()
+    with stop_store(text_router.node.store), mock.patch.object(recorder_module, "_ADMISSION_TIMEOUT_SECONDS", 5):
+        wait_until(lambda: not writer.can_renew())
+        attempts = [start_turn(text_router, MESSAGES, may_impose_limit=True)[1] for _ in range(6)]
+    assert [attempt.output_limit for attempt in attempts] == [0] + [8192] * 5
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the provider never states the count")
@@ -226,9 +272,9 @@ def test_prompt_that_alone_costs_more_than_the_rest_of_a_budget_is_refused(open_
 
 def test_call_with_a_file_runs_beside_others_under_a_budget_below_its_bound(open_text_router):
     (text_router := open_text_router(1)).usage.set_firm_budget(1)
-    messages, limit = [{"role": "user", "content": [{"type": "file"}]}], {"max_tokens": 8192}
-    amounts = [reserve_call(text_router, **fields) for fields in (limit, {"messages": messages}, limit)]
-    assert amounts == pytest.approx([0.011208, 0.5, 0.011208])
+    messages = [{"role": "user", "content": [{"type": "file"}]}]
+    amounts = [reserve_call(text_router, **fields) for fields in ({}, {"messages": messages}, {})]
+    assert amounts == pytest.approx([0.134088, 0.5, 0.011208])
 
 
 def test_stored_turns_reserve_by_the_providers_count_of_their_attachments(open_text_router):

@@ -27,11 +27,11 @@ from fedrouter.integrations.gateway.requests import HeadFields, ModelRequest, de
 from fedrouter.integrations.gateway.settings import AUTO_MODEL
 from fedrouter.integrations.gateway.stream_writer import StreamOutput, StreamWriter
 from fedrouter.integrations.gateway.token_counts import count_tokens
-from fedrouter.integrations.gateway.upstream import UpstreamCall, UpstreamError
+from fedrouter.integrations.gateway.upstream import NO_RETRY_LINE, UpstreamCall, UpstreamError
 from fedrouter.integrations.messages import DecisionReport
 from fedrouter.integrations.routed_request import Attempt, RoutedRequest
 from fedrouter.integrations.rules.answers import Answer, EventKind
-from fedrouter.integrations.rules.apis import RESPONSES_API, TOKEN_COUNT_PATH, Api
+from fedrouter.integrations.rules.apis import MESSAGES_API, RESPONSES_API, TOKEN_COUNT_PATH, Api
 from fedrouter.integrations.rules.call_tags import add_tags
 from fedrouter.integrations.rules.provider_errors import (
     MISSING_ENDPOINT_STATUSES,
@@ -39,6 +39,7 @@ from fedrouter.integrations.rules.provider_errors import (
     classify_error,
     find_error_status,
 )
+from fedrouter.integrations.rules.request_fields import is_repeatable
 from fedrouter.integrations.rules.request_profile import RequestProfile
 from fedrouter.integrations.rules.restrictions import FIELD_NAME, narrow_models
 from fedrouter.integrations.text_router import TextRouter
@@ -164,6 +165,8 @@ class CompletionService:
             return await count_tokens(request, functools.partial(self._start_routing, request, grant, False))
         routing = self._start_routing(request, grant)
         routing.is_retry = fields.is_retry
+        if api is not MESSAGES_API:  # That API requires a limit.
+            routing.may_impose_limit = functools.partial(is_repeatable, request.fields)
         stream = StreamWriter(connection, self._output, head.accepts_chunks, ticket.arrival_time)
         exchange = _Exchange(request, grant, routing, stream, [])
         if not grant.rate_limits:
@@ -199,6 +202,8 @@ class CompletionService:
             self._metrics.count_embedder_failure()
         try:
             call = await self._find_answer(exchange, attempt)
+            if call is not None and call.attempt.output_limit:
+                call = await self._replace_truncated_answer(call)
         except Exception:
             if exchange.stream.has_started:
                 exchange.stream.connection.abort()
@@ -231,9 +236,9 @@ class CompletionService:
             try:
                 upstream = cast(Upstream, attempt.endpoint)
                 keep_alive, get_time = exchange.stream.keep_alive, self._router.clock.get_time
-                may_reuse = not exchange.stale_attempts
+                may_reuse, limit = not exchange.stale_attempts, attempt.output_limit
                 call = _Call(
-                    exchange, attempt, UpstreamCall(upstream, exchange.request, keep_alive, get_time, may_reuse)
+                    exchange, attempt, UpstreamCall(upstream, exchange.request, keep_alive, get_time, may_reuse, limit)
                 )
             except BaseException:
                 exchange.routing.end_attempt(attempt, may_be_billed=False, is_sent=False)
@@ -247,6 +252,10 @@ class CompletionService:
                 # A call that its hedge has closed fails as interrupted.
                 self._end_call(call, Outcome.FAILURE, error.may_be_billed)
                 _log_failure("upstream failed", attempt.decision, str(error))
+                if attempt.output_limit and error.may_refuse_limit() and call.hedge is None:
+                    _clear_frames(error)
+                    attempt = await self._start_unlimited_repeat(call, is_billed=False)
+                    continue
                 if call.upstream.is_stale():
                     exchange.stale_attempts.append(attempt)
                     exchange.routing.allow_repeat(attempt)
@@ -277,6 +286,35 @@ class CompletionService:
                     raise
             attempt = await self._start_fallback(exchange)
         return None
+
+    async def _replace_truncated_answer(self, call: _Call) -> _Call | None:
+        """Nothing of an answer under an imposed limit is forwarded before its end. See journal/imposed-limit.md."""
+        try:
+            await call.upstream.read_remaining_events()
+        except BaseException:
+            try:
+                await self._read_missing_count(call)
+            finally:
+                self._finish_answer(call, Outcome.CANCELLED)
+            raise
+        if not call.upstream.answer.has_reached_limit(call.attempt.output_limit):
+            return call
+        call.exchange.routing.discard_answer(call.attempt, call.upstream.answer)
+        self._close_call(call, Outcome.CANCELLED)
+        return await self._find_answer(call.exchange, await self._start_unlimited_repeat(call, is_billed=True))
+
+    async def _start_unlimited_repeat(self, call: _Call, is_billed: bool) -> Attempt | None:
+        """Without an attempt, the cause becomes the request's last failure."""
+        exchange = call.exchange
+        exchange.routing.allow_unlimited_repeat(call.attempt)
+        try:
+            return await exchange.routing.start_attempt(exchange.request.messages)
+        except FedRouterError as error:
+            body = encode_error(error.http_status, error.code, str(error))
+            failure = UpstreamError(error.code, error.http_status, body, NO_RETRY_LINE * is_billed)
+            exchange.failures[:] = [(failure, call.attempt.decision)]
+            _clear_frames(error)
+            return None
 
     async def _start_fallback(self, exchange: _Exchange) -> Attempt | None:
         routing = exchange.routing

@@ -113,6 +113,16 @@ def find_field_use(api: Api, fields: Mapping[str, Any], features: Iterable[str])
     )
 
 
+def is_repeatable(fields: Mapping[str, Any]) -> bool:
+    """Return whether a discarded answer changes nothing at the provider, which stores conversations and runs tools."""
+    tools = _decode_value(fields.get("tools")) or []
+    return (
+        fields.get("conversation") is None
+        and isinstance(tools, list)
+        and all(isinstance(tool, dict) and tool.get("type") in ("function", "custom") for tool in tools)
+    )
+
+
 def remove_unset_fields(api: Api, fields: Mapping[str, Any]) -> dict[str, Any]:
     """LiteLLM lets a null or an empty `extra_body` replace a deployment's own value, such as its region."""
     return {

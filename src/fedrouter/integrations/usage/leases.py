@@ -50,6 +50,7 @@ class _Account(msgspec.Struct, eq=False, gc=False):
     # The silent writers' unspent claims, and what the budget has left if they were returned.
     lost_amount: float = 0.0
     unspent_amount: float = 0.0
+    other_held: float = 0.0  # The unspent claims of the other live writers.
     # The one call, admitted without the store, for which the lease covers only `highest_cost`.
     overdraft: "Reservation | None" = None
 
@@ -61,6 +62,7 @@ class Reservation(msgspec.Struct, eq=False, gc=False):
     `max_amount`, below which a call may still be admitted, and `max_output_tokens` to the scopes' longest answer.
     `min_amount` is the cost of the estimated input and the output limit, and `input_amount` that of the input alone.
     With `is_unknown`, nothing bounds the cost, so `amount` rises to the dearest call of any writer.
+    `limited_cost` is `max_cost` under an imposed output limit, and `is_limited` means that `amount` covers only that.
     Any thread may call `wake_waiter`, once a renewal has set the `verdict` or this has become the first waiting one.
     """
 
@@ -71,6 +73,8 @@ class Reservation(msgspec.Struct, eq=False, gc=False):
     scope: str = ""
     is_held: bool = False
     is_unknown: bool = False
+    is_limited: bool = False
+    limited_cost: float = math.inf
     min_amount: float = math.inf
     input_amount: float = 0.0
     likely_amount: float = math.inf
@@ -126,14 +130,10 @@ class Leases:
         """
         if reservation.verdict is not Verdict.WAITING or reservation.is_held:
             return reservation.verdict
-        verdict, reservation.amount = Verdict.GRANTED, _compute_held_amount(reservation, reservation.max_cost)
-        for (_, scope), account in reservation.accounts.items():
-            if (is_offline and account.refusal_end_time > -math.inf) or now < account.refusal_end_time:
-                verdict, reservation.scope = Verdict.SPENT, scope
-                break
-            amount = _compute_offline_claim(account, reservation) if is_offline else reservation.amount
-            if account.spent + account.reserved + amount >= account.cap and account.limit < math.inf:
-                verdict, reservation.scope = Verdict.WAITING, scope
+        _remove_output_limit(reservation)
+        verdict = _check_leases(reservation, now, is_offline)
+        if is_offline and verdict is Verdict.WAITING and _impose_output_limit(reservation):
+            verdict = _check_leases(reservation, now, is_offline)
         reservation.verdict = verdict
         if verdict is Verdict.WAITING:
             self.is_urgent |= reservation not in self._waiting or self.is_first_waiting(reservation)
@@ -155,6 +155,16 @@ class Leases:
         for account in reservation.accounts.values():
             account.reserved += amount - reservation.amount
         reservation.amount = amount
+
+    def lift_output_limit(self, reservation: Reservation, max_cost: float) -> None:
+        """Hold the chosen model's `max_cost` without a limit, if the leases cover it and it keeps no call out."""
+        increase = max_cost - reservation.amount
+        if increase <= 0 or not any(
+            _is_uncovered(account, increase) or _takes_over_half(account, increase)
+            for account in reservation.accounts.values()
+        ):
+            reservation.is_limited = False
+            self.resize_reservation(reservation, max_cost)
 
     def release_reservation(self, reservation: Reservation) -> None:
         self._remove_waiting(reservation)
@@ -201,10 +211,16 @@ class Leases:
             account.spent = max(account.spent, state.own_cost)
             account.highest_cost, account.lost_amount = max(account.highest_cost, state.highest_cost), state.other_lost
             account.unspent_amount = _compute_room(account, state) + state.other_held + state.other_lost
+            account.other_held = state.other_held
         for reservation in list(self._waiting):
             if not reservation.accounts.keys() <= states.keys():
                 continue
-            reservation.amount = _compute_held_amount(reservation, reservation.max_cost)
+            _remove_output_limit(reservation)
+            if reservation.limited_cost < math.inf and any(
+                (account.open_count or states[key].other_open_count) and _takes_over_half(account, reservation.amount)
+                for key, account in reservation.accounts.items()
+            ):
+                _impose_output_limit(reservation)
             verdicts = {
                 key: _decide_admission(account, states[key], reservation)
                 for key, account in reservation.accounts.items()
@@ -284,6 +300,38 @@ def _compute_held_amount(reservation: Reservation, max_cost: float) -> float:
         rest = min(rest, account.unspent_amount - account.lost_amount)
     max_amount = max(rest / 2, reservation.min_amount, highest_cost)
     return max(min(max_cost, max_amount), highest_cost * reservation.is_unknown)
+
+
+def _remove_output_limit(reservation: Reservation) -> None:
+    reservation.amount, reservation.is_limited = _compute_held_amount(reservation, reservation.max_cost), False
+
+
+def _impose_output_limit(reservation: Reservation) -> bool:
+    """Return whether it is imposed. It is not if the input makes up most of the bound."""
+    amount = _compute_held_amount(reservation, reservation.limited_cost)
+    if amount < reservation.amount and 2 * reservation.limited_cost < reservation.max_cost:
+        reservation.amount, reservation.is_limited = amount, True
+    return reservation.is_limited
+
+
+def _takes_over_half(account: _Account, amount: float) -> bool:
+    """The other half of the budget's rest is left to calls with an output limit."""
+    return 2 * (account.reserved + account.other_held + amount) > account.unspent_amount - account.lost_amount
+
+
+def _is_uncovered(account: _Account, amount: float) -> bool:
+    return account.spent + account.reserved + amount >= account.cap and account.limit < math.inf
+
+
+def _check_leases(reservation: Reservation, now: float, is_offline: bool) -> Verdict:
+    verdict = Verdict.GRANTED
+    for (_, scope), account in reservation.accounts.items():
+        if (is_offline and account.refusal_end_time > -math.inf) or now < account.refusal_end_time:
+            reservation.scope = scope
+            return Verdict.SPENT
+        if _is_uncovered(account, _compute_offline_claim(account, reservation) if is_offline else reservation.amount):
+            verdict, reservation.scope = Verdict.WAITING, scope
+    return verdict
 
 
 def _get_likely_cost(account: _Account, reservation: Reservation) -> float:

@@ -131,10 +131,12 @@ class UsageRecorder:
     async def reserve_budget(
         self, caller: Caller, amount: float, likely_amount: float = math.inf, is_unknown: bool = False,
         min_amount: float = math.inf, input_amount: float = 0.0,
+        compute_limited_cost: Callable[[], float] = lambda: math.inf,
     ) -> Reservation | None:  # fmt: skip
         """Return once the caller's budgets cover `amount`, or raise BudgetExhaustedError.
 
         This waits while calls in progress can spend the rest. Pass the result to `start_call` or `release_budget`.
+        `compute_limited_cost` is called only if the leases do not cover `amount`.
         """
         if not self.has_budget:
             return None
@@ -153,6 +155,8 @@ class UsageRecorder:
                     verdict = writer.leases.request_reservation(reservation, time.monotonic(), not writer.can_renew())
                     if verdict is Verdict.GRANTED:
                         break
+                    if attempt_index == 0:
+                        reservation.limited_cost = compute_limited_cost()
                     is_first, wake_event = writer.leases.is_first_waiting(reservation), asyncio.Event()
                     reservation.wake_waiter = functools.partial(_set_event, asyncio.get_running_loop(), wake_event)
                 self._check_admission(writer, reservation, attempt_index > 0, time.monotonic() - start_time)
@@ -175,6 +179,10 @@ class UsageRecorder:
         if reservation is not None:
             with (writer := self.start_syncing()).mutex:
                 writer.leases.release_reservation(reservation)
+
+    def lift_output_limit(self, reservation: Reservation, max_cost: float) -> None:
+        with (writer := self.start_syncing()).mutex:
+            writer.leases.lift_output_limit(reservation, max_cost)
 
     def start_call(self, estimate: UsageRecord, reservation: Reservation | None = None, amount: float = 0.0) -> None:
         """Call this and `wait_until_logged` before the request is sent. `amount` replaces that of `reservation`.
