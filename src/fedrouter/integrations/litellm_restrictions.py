@@ -31,6 +31,8 @@ from fedrouter.integrations.rules.restrictions import (
 
 _POLICY_VIOLATION_CODE = 1008
 _CONTENT_FIELDS = ("messages", "input", "prompt", "system", "instructions", "tools")
+# These hold a request inside another: in a batch, a WebSocket's event or the creation of a realtime session.
+_INNER_REQUEST_FIELDS = ("body", "requests", "params", "request", "response", "session")
 # LiteLLM sends these to the provider.
 _HEADER_FIELDS = ("headers", "extra_headers")
 # LiteLLM consumes these, and each call that follows from one passes the plug-in's hooks.
@@ -102,9 +104,8 @@ def refuse_batch_options(fields: Mapping[str, Any]) -> None:
         elif content is not None:
             stack.callback(content.seek, content.tell())
         for line in content or ():
-            with contextlib.suppress(ValueError, TypeError, KeyError):  # The provider refuses an invalid line.
-                _refuse_forwarded_body(request := json.loads(line))
-                _refuse_forwarded_body(request["body"])
+            with contextlib.suppress(ValueError, TypeError):  # The provider refuses an invalid line.
+                _refuse_forwarded_body(json.loads(line))
 
 
 def refuse_routing_headers(headers: Mapping[str, Any]) -> None:
@@ -157,6 +158,7 @@ def wrap_synchronous_calls() -> None:
 def wrap_proxy_paths(plugin_type: Any) -> None:
     """Call this only in LiteLLM's proxy."""
     _wrap_pass_through()
+    _wrap_realtime_sessions()
     _wrap_forms()
     _wrap_file_uploads(plugin_type)
     _wrap_web_sockets()
@@ -190,15 +192,29 @@ def _wrap_pass_through() -> None:
     async def forward_checked_request(request: Any, *arguments: Any, **keywords: Any) -> Any:
         is_multipart = "multipart/" in request.headers.get("content-type", "")
         body = keywords.get("custom_body") or ({} if is_multipart else await endpoints.read_request_body(request))
-        try:
-            refuse_misplaced_parameters([*request.headers, *request.query_params])
-            _refuse_forwarded_body(body)
-        except InvalidInputError as error:
-            message = f"a pass-through path takes no restriction or label: {error}"
-            raise endpoints.ProxyException(message, "invalid_request_error", FIELD_NAME, 400) from None
+        _refuse_forwarded_request("a pass-through path", request, body)
         return await forward_request(request, *arguments, **keywords)
 
     replace_proxy_function(forward_request, forward_checked_request)
+
+
+def _wrap_realtime_sessions() -> None:
+    """The proxy keeps only the known fields of such a request, and the session's events reach the provider directly."""
+
+    def wrap_reader(module_name: str, function_name: str, get_body: Callable[[Any], Any]) -> None:
+        endpoints = importlib.import_module(f"litellm.proxy.realtime_endpoints.{module_name}")
+        read_request = getattr(endpoints, function_name)
+
+        @functools.wraps(read_request)
+        async def read_checked_request(request: Any) -> Any:
+            result = await read_request(request)
+            _refuse_forwarded_request("a realtime session", request, get_body(result))
+            return result
+
+        setattr(endpoints, function_name, read_checked_request)
+
+    wrap_reader("endpoints", "read_request_body", lambda body: body)
+    wrap_reader("live_endpoints", "_requested_session", lambda session: session and dict(session[0]))
 
 
 def _wrap_file_uploads(plugin_type: Any) -> None:
@@ -253,11 +269,26 @@ def refuse_web_socket(fields: Mapping[str, Any]) -> None:
         raise InvalidInputError("a routed group takes no WebSocket, expected an HTTP request")
 
 
+def _refuse_forwarded_request(subject: str, request: Any, body: Any) -> None:
+    try:
+        refuse_misplaced_parameters([*request.headers, *request.query_params])
+        _refuse_forwarded_body(body)
+    except InvalidInputError as error:
+        error_type = importlib.import_module("litellm.proxy._types").ProxyException
+        message = f"{subject} takes no restriction or label: {error}"
+        raise error_type(message, "invalid_request_error", FIELD_NAME, 400) from None
+
+
 def _refuse_forwarded_body(body: Any) -> None:
-    if isinstance(body, Mapping):
-        if has_options(body):
-            raise InvalidInputError(f'the object "{FIELD_NAME}" would reach the provider')
-        refuse_misplaced_restrictions(body)
+    requests = [body]
+    for request in requests:  # The list grows meanwhile.
+        if isinstance(request, list):
+            requests += request
+        elif isinstance(request, Mapping):
+            if has_options(request):
+                raise InvalidInputError(f'the object "{FIELD_NAME}" would reach the provider')
+            refuse_misplaced_restrictions(request)
+            requests += map(request.get, _INNER_REQUEST_FIELDS)
     refuse_forwarded_options(body)
 
 

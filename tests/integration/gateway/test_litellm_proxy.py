@@ -258,10 +258,29 @@ def test_pass_through_path_refuses_restrictions_and_labels(proxy, upstream, path
         ({"fedrouter": {"allowed_models": ["a"]}}, {}),
         ({"metadata": {"fedrouter": {"client": "Acme"}}}, {}),
         ({"allowed_models": ["a"]}, {}),
+        ({"requests": [{"params": {}}, {"params": {"allowed_models": ["a"]}}]}, {}),  # As in a Messages batch.
         ({}, {"x-fedrouter-client": "Acme"}),
     ):
         assert send_request(fields, headers) == 400
     assert upstream.requests == [] and send_request({}, {}) == 200
+
+
+@pytest.mark.parametrize("path", ["realtime/client_secrets", "realtime/transcription_sessions", "live/sessions"])
+def test_realtime_session_refuses_restrictions_and_labels(proxy, upstream, path):
+    def is_refused(fields, headers):
+        body = {"model": "direct", "session": session, "transport": {"type": "webrtc"}, **fields}
+        headers = {"authorization": f"Bearer {proxy.token}", **headers}
+        reply = httpx.post(f"{proxy.url}/v1/{path}", json=body, headers=headers, timeout=60, trust_env=False)
+        return reply.status_code == 400 and "a realtime session takes no restriction" in reply.text
+
+    session = {"type": "realtime", "model": "direct", "instructions": MARKER}
+    for fields, headers in (
+        ({"fedrouter": {"allowed_models": ["a"]}}, {}),
+        ({"session": session | {"allowed_models": ["a"]}}, {}),
+        ({}, {"x-fedrouter-client": "Acme"}),
+    ):
+        assert is_refused(fields, headers)
+    assert upstream.requests == [] and not is_refused({}, {})
 
 
 @pytest.mark.parametrize(
@@ -295,6 +314,7 @@ def test_form_refuses_restrictions_and_labels(proxy, prefix, name):
         ("direct", {}, [{"fedrouter": {"allowed_models": ["a"]}}], 0),
         ("direct", {}, [{}, {"metadata": {"fedrouter": {"client": "Acme"}}}], 1),
         ("direct", {}, [{}, {"allowed_models": ["a"]}], 1),
+        ("direct", {}, [{}, {"response": {"allowed_models": ["a"]}}], 1),
         ("direct", {"x-fedrouter-client": "Acme"}, [{}], 0),
     ],
 )
