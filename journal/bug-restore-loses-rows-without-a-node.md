@@ -1,10 +1,26 @@
-# A restored store does not get back the rows of a process without a node
+# A restored store did not get back the rows of a process without a node
 
-**Found by** a review. It is open, and no fix was built.
+**Found by** a review.
 
-| What is lost | Cause | What a fix needs | Expected to fail |
-|---|---|---|---|
-| A client's records of a hosted embedder | `send_recipients` deletes each entry once the store has it | Keeping the entries is not enough. An erasure must then remove their client hashes, and one older than 31 days would count twice in the totals | `test_restored_store_gets_back_the_records_of_a_clients_embedder` |
-| The grades and spend of a calibration outside a node's data directory | It writes no sent log, because no follower would send, erase or expire it | The client must do those three for that directory, or else the calibration must refuse it | `test_restored_store_gets_back_a_calibration_without_a_node` |
+**How it showed.** After a restore of the shared store, the report no longer listed a client's hosted embedder as a recipient.
+A calibration outside a node's data directory lost its grades and its recipients.
 
-A calibration's rows hold excerpts, so a copy that no erasure reaches would be worse than the loss.
+**Cause.** The client deleted each entry once the store had it. The calibration wrote no sent log, because only a node's follower
+would send, erase and expire one.
+
+**Fix.** Both write [sent logs](resending-after-a-restore.md) to `store-grades/sent/` in the state directory, and the client follows
+them with the node's own code. The store already knows each state directory, so `client erase` waits for it or lists it as silent.
+The directory has its own erasure log. An erasure appends to that before it redacts, so a row that the store confirmed
+just before the erasure cannot be written after it.
+
+| Rejected | Why |
+|---|---|
+| Keep the embedder's entries, and send them again | They would need their own erasure, expiry and rule against counting twice |
+| Sent logs in the calibration's data directory | The store does not know it, so no erasure would reach the excerpts. It may also be temporary |
+| Refuse a data directory without a node | The client's machine often runs no node |
+
+**Cost.** Once the directory exists, each command that reads the log and each poll of `client run` makes about five more reads
+of the store. The copies expire after 30 days or `feedback_retention_days`, but only when the client runs.
+
+**Tests.** `test_restored_store_gets_back_the_records_of_a_clients_embedder` and `test_restored_store_gets_back_a_calibration_without_a_node`.
+Both also erase a client, and restore the store to before that.

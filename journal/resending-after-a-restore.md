@@ -40,7 +40,6 @@ Each log keeps 30 days, or 1 GiB: 4.6 million calls, which is 4 hours at 300 a s
 ## What is still lost
 
 - The rows of a node whose disk is lost too, and those older than its logs. For usage the report lists a gap, unless the backup is older than the worker and its whole log is gone.
-- A calibration's rows, if it ran in a directory without a node, and a client's records of a hosted embedder. [No follower](bug-restore-loses-rows-without-a-node.md) would send or erase a copy there.
 - A conversation that only its prompt identifies, once its worker has stopped. That costs a prompt cache.
 
-[Four other losses](bug-restored-store-loses-later-rows.md) were closed later.
+[Four other losses](bug-restored-store-loses-later-rows.md) were closed later, and so was [that of a client's rows](bug-restore-loses-rows-without-a-node.md).

@@ -13,6 +13,7 @@ from fedrouter.firm_store import clients, erasures
 from fedrouter.firm_store.core import FirmStore
 from fedrouter.formats.erasure_log import ErasureEntry, merge_entries
 from fedrouter.formats.files import BLEND_FILE_NAME
+from fedrouter.integrations.client_sent_logs import ClientSentLogs
 from fedrouter.router.erasure.blends import BlendFilter, erase_blend_rows
 from fedrouter.router.erasure.stored import finish_store_erasures
 
@@ -29,6 +30,7 @@ def erase_client_copies(store: FirmStore, store_url: str, state_directory: Path)
             if entries and ledger_store.ledger_path.exists():  # The log may be readable only on this machine.
                 record_log_texts(ledger_store)
                 erasures.save_erasures(store, list_text_entries(state_directory))
+            ClientSentLogs(store, state_directory).apply_erasures()
             fetch_grades(store, state_directory)
             if entries and (path := state_directory / BLEND_FILE_NAME).exists():
                 erase_blend_rows(path, merge_entries(entries), BlendFilter(), dry_run=False)

@@ -21,6 +21,7 @@ from fedrouter.firm_store.membership import is_member
 from fedrouter.formats import key_files
 from fedrouter.formats.erasure_log import ErasureEntry, ErasureLog
 from fedrouter.formats.files import create_private_directory
+from fedrouter.integrations.client_sent_logs import ClientSentLogs
 from fedrouter.router.client import RouterClient
 from fedrouter.router.erasure.delivery import ErasureInbox
 from fedrouter.router.state.locks import get_file_signature
@@ -109,10 +110,12 @@ class ErasureSender:
     def _send_recipients(self) -> None:
         """The list for counsel is that of the shared store, or else of the first node."""
         if self._store is not None:
-            send_recipients(self._state_directory, self._store)
+            sent_logs = ClientSentLogs(self._store, self._state_directory)
+            send_recipients(self._state_directory, sent_logs.add_records)
+            sent_logs.send_missing_rows()
         elif (directories := self._list_directories()) and not is_member(directories[0]):
             with FirmStore(None, directories[0]) as store:
-                send_recipients(self._state_directory, store)
+                send_recipients(self._state_directory, ClientSentLogs(store, self._state_directory).add_records)
 
     def _send_to_urls(self) -> None:
         if self._open_client is not None:

@@ -237,7 +237,8 @@ def update_state_directory(state_directory: Path, store_url: str | None, credent
     from fedrouter.client.grade_copy import get_copy_directory, update_grade_copy
     from fedrouter.client.ledger.store import LedgerStore
     from fedrouter.client.upload.release_records import find_record_directory, restore_recorded_erasures
-    from fedrouter.firm_store.core import FirmStore
+    from fedrouter.firm_store.core import FirmStore, StoreUnavailableError
+    from fedrouter.integrations.client_sent_logs import ClientSentLogs
 
     if store_url:
         try:
@@ -246,6 +247,8 @@ def update_state_directory(state_directory: Path, store_url: str | None, credent
             if error.code != "ledger_locked":  # The holder of the lock has fetched the ledger.
                 raise
         with FirmStore(store_url, None, credentials) as store:
+            with suppress(StoreUnavailableError):  # `update_grade_copy` reports it.
+                ClientSentLogs(store, state_directory).send_missing_rows()
             update_grade_copy(store, state_directory)
     elif (path := get_copy_directory(state_directory)).exists():
         raise InvalidInputError(

@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import shutil
 import statistics
 from types import SimpleNamespace
 
@@ -13,14 +14,16 @@ from fedrouter.client.ledger.state import Ledger, LedgerHeader
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.logs import open_log
 from fedrouter.client.logs.config import Exclusions, LogConfig
+from fedrouter.firm_store import grades, usage
 from fedrouter.firm_store.core import FirmStore
 from fedrouter.formats.erasure_log import ErasedSet, create_erasure_entry
-from fedrouter.formats.identifiers import format_hash
+from fedrouter.formats.identifiers import format_hash, hash_identifier
 from fedrouter.integrations.report.overview import UsageReader
 from fedrouter.router.erasure.log import open_erasure_log
 from fedrouter.router.state.block_list import change_blocked_models
 from tests.support.cluster import run_command
 from tests.support.embedder import get_test_model_directory, get_test_spec
+from tests.support.firm_store import save_store_backup
 from tests.support.gateway import format_toml, read_feedback_rows, run_federation, run_server_command
 from tests.support.logs import create_text_frame, write_json_lines
 from tests.support.mock_upstream import create_chat_answer, reply_with_error, reply_with_json, run_mock_upstream
@@ -118,6 +121,39 @@ def test_client_with_allowed_providers_is_left_out_and_other_calls_are_listed(ca
         assert recipient.call_counts == {"calibration": len(upstream.requests)}
         run_command("client", "erase", "--client=Beta", f"--data-directory={tmp_path / 'data'}")
         assert not reader.read_recipients("beta")
+
+
+@pytest.mark.replicated
+def test_restored_store_gets_back_a_calibration_without_a_node(calibrate, postgres_database_url, tmp_path):
+    """The next command of the client returns the grades and the recipients, but not those of an erased client."""
+
+    def run_calibration(*options):
+        calibrate("--queries=6", "--max-spend=50", *options, store_url=postgres_database_url)
+
+    def read_store():
+        rows = [row for chunk in store.run(grades.list_chunks) for row in store.run(grades.read_chunk, chunk).values()]
+        return sorted(rows), store.run(usage.list_records, "", 99)
+
+    with FirmStore(postgres_database_url) as store:
+        assert read_store() == ([], [])
+        restore_store = save_store_backup(postgres_database_url)
+        run_calibration()
+        rows, records = read_store()
+        assert (len(rows), len(records)) == (18, 36)
+        restore_store()
+        shutil.rmtree(tmp_path / "data")
+        run_calibration("--dry-run")
+        assert read_store() == (rows, records)
+
+        run_command("client", "erase", "--client=Acme", "--unattributed=keep", f"--store-url={postgres_database_url}")
+        kept_rows, kept_records = read_store()
+        assert 0 < len(kept_rows) < len(rows)
+        content = "".join(path.read_text() for path in tmp_path.glob("state/**/*.jsonl"))
+        assert {row for row in rows if json.loads(row)["embedding"] in content} == set(kept_rows)
+        assert format_hash(hash_identifier("client", "Acme")) not in content
+        restore_store()
+        run_calibration("--dry-run")
+        assert read_store() == (kept_rows, kept_records)
 
 
 def test_only_untried_models_and_permitted_queries_are_graded_on_the_firms_scale(calibrate, tmp_path):

@@ -12,11 +12,15 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from fedrouter.client.logs.recipients import record_recipient, send_recipients
+from fedrouter.cli.client_copies import erase_client_copies
+from fedrouter.cli.client_delivery import ErasureSender
+from fedrouter.client.logs.recipients import record_recipient
 from fedrouter.firm_store import conversations, usage, usage_resending
 from fedrouter.firm_store.core import FirmStore
+from fedrouter.firm_store.erasures import save_erasures
 from fedrouter.firm_store.membership import SHARED_MARKER_NAME, write_marker
 from fedrouter.formats.erasure_log import create_erasure_entry
+from fedrouter.formats.identifiers import format_hash, hash_identifier
 from fedrouter.formats.usage import Caller, Turn, get_month
 from fedrouter.integrations.usage import joining
 from fedrouter.integrations.usage.call_log import CallLog, LogEntry, open_logs
@@ -24,6 +28,7 @@ from fedrouter.integrations.usage.reading import list_gaps, move_earlier_usage, 
 from fedrouter.integrations.usage.recorder import BudgetExhaustedError, UsageRecorder
 from fedrouter.router.erasure.follower import finish_erasures
 from fedrouter.router.erasure.log import append_erasures
+from fedrouter.router.erasure.stored import finish_store_erasures
 from fedrouter.router.shared_store import sent_log
 from fedrouter.router.shared_store.sent_usage import SentBatch, SentUsage, redact_sent_usage, send_missing_usage
 from tests.support.cluster import wait_until
@@ -155,15 +160,34 @@ def test_new_worker_leases_nothing_before_another_node_has_noticed_a_restore(sto
     assert not is_admitted_before_a_resend(store, tmp_path / "new", tmp_path / "other")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a client deletes an entry once the store has it")
 def test_restored_store_gets_back_the_records_of_a_clients_embedder(store, postgres_database_url, tmp_path):
-    restore_store = save_store_backup(postgres_database_url)
-    record_recipient(tmp_path, "embedder.example", [7])
-    send_recipients(tmp_path, store)
-    (record,) = store.run(usage.list_records, "", 9)
+    """Each of the client's passes is one of a new process. The first client is erased on another machine."""
+
+    def run_client_pass():
+        ErasureSender(tmp_path, list, None, "", store, postgres_database_url).send_erasures()
+        assert not list_gaps(store, None, get_month(time.time()))
+        records = store.run(usage.list_records, "", 9)
+        assert sum(total.call_count for total in list_monthly_totals(None, postgres_database_url)) == len(records)
+        return records
+
+    restore_store, digests = save_store_backup(postgres_database_url), [hash_identifier("client", n) for n in "AB"]
+    record_recipient(tmp_path, "embedder.example", digests)
+    records = run_client_pass()
+    assert {record.client for record in records} == set(map(format_hash, digests))
     restore_store()
-    send_recipients(tmp_path, store)
-    assert store.run(usage.list_records, "", 9) == [record]
+    assert run_client_pass() == records == run_client_pass()
+
+    save_erasures(store, [create_erasure_entry({"client": ["A"]})])
+    finish_store_erasures(store)
+    assert erase_client_copies(store, postgres_database_url, tmp_path)
+    content = b"".join(path.read_bytes() for path in tmp_path.rglob("*.jsonl"))
+    assert [format_hash(digest).encode() in content for digest in digests] == [False, True]
+    restore_store()
+    assert {record.client for record in run_client_pass()} == {"", format_hash(digests[1])}
+
+    for path in tmp_path.rglob("*.jsonl"):
+        os.utime(path, (0, time.time() - 31 * 86_400))
+    assert len(run_client_pass()) == 2 and not list(tmp_path.rglob("*.jsonl"))
 
 
 def test_restored_store_gets_back_its_conversations(store, postgres_database_url, tmp_path):

@@ -197,22 +197,6 @@ def test_calibration_without_a_node_keeps_no_copy(router, postgres_database_url,
     assert not list(directory.glob("sent-*"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no follower would send or erase a copy")
-def test_restored_store_gets_back_a_calibration_without_a_node(router, postgres_database_url, tmp_path):
-    add_grades(router, 1)
-    settings = NodeSettings(
-        credentials=router.settings.credentials, data_directory=tmp_path / "calibration",
-        store_url=postgres_database_url,
-    )  # fmt: skip
-    settings.data_directory.mkdir()
-    restore_store, feedback = save_store_backup(postgres_database_url), StoredFeedback(settings)
-    router.close()
-    append_row(feedback, format_hash(1))
-    restore_store()
-    feedback.send_missing_rows()
-    assert len(list(feedback.read_lines())) == 2
-
-
 def test_restored_store_gets_back_the_grades_of_a_node_that_joined_later(open_router, publisher, postgres_database_url):
     with FirmStore(postgres_database_url) as store:
         store.run(grades.list_chunks)

@@ -2,19 +2,17 @@
 
 import secrets
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
 
 import msgspec
 
 from fedrouter.errors import InvalidInputError
-from fedrouter.firm_store.core import FirmStore
-from fedrouter.firm_store.usage import Batch, add_batch
 from fedrouter.formats.erasure_log import ErasedSet, ErasureLog
 from fedrouter.formats.files import create_private_directory, write_file_atomically
 from fedrouter.formats.identifiers import format_hash
-from fedrouter.formats.usage import create_free_record
+from fedrouter.formats.usage import UsageRecord, create_free_record
 
 _DIRECTORY_NAME = "recipients"
 
@@ -35,8 +33,8 @@ def record_recipient(state_directory: Path, provider: str, client_hashes: Iterab
         write_file_atomically(path, msgspec.json.encode(_Entry(provider, int(time.time()), sorted(new_hashes))))
 
 
-def send_recipients(state_directory: Path, store: FirmStore) -> None:
-    """Move the entries to `store` as usage records. Their IDs make this safe to repeat."""
+def send_recipients(state_directory: Path, add_records: Callable[[Sequence[UsageRecord]], None]) -> None:
+    """Move the entries to a firm store as usage records. Their IDs make this safe to repeat."""
     for path, entry in _read_entries(state_directory):
         erased_set, records = ErasedSet(ErasureLog(state_directory).read_entries()), []
         for index, client_hash in enumerate(entry.client_hashes):
@@ -44,7 +42,7 @@ def send_recipients(state_directory: Path, store: FirmStore) -> None:
             record = create_free_record("embedding", "", entry.provider, client, "")
             record = msgspec.structs.replace(record, decision_id=f"{path.stem}-{index}-embedding", time=entry.time)
             records.append(record.remove_erased_labels(erased_set))
-        store.run(add_batch, Batch("client", records, ()))
+        add_records(records)
         path.unlink(missing_ok=True)
 
 

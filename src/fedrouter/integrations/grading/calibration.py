@@ -23,12 +23,14 @@ from fedrouter.client.logs.source import FileLog
 from fedrouter.embedders.base import BYTES_PER_TOKEN
 from fedrouter.embedders.text_digest import compute_text_digest
 from fedrouter.errors import FedRouterError, InvalidInputError, InvalidLogError
+from fedrouter.firm_store.core import StoreUnavailableError
 from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.identifiers import format_hash
 from fedrouter.formats.messages import FederationStatus
 from fedrouter.formats.signatures import compute_digest
 from fedrouter.formats.tasks import hash_task
 from fedrouter.formats.usage import create_free_record
+from fedrouter.integrations.client_sent_logs import ClientSentLogs
 from fedrouter.integrations.gateway.endpoints import Upstream
 from fedrouter.integrations.gateway.settings import GatewayConfig
 from fedrouter.integrations.gateway.upstream import UpstreamError
@@ -46,8 +48,9 @@ from fedrouter.policy.table.blend.rows import create_empty_blend
 from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.router.erasure.log import ErasureCopies
 from fedrouter.router.feedback.files import FeedbackRow
-from fedrouter.router.feedback.stored import open_feedback
+from fedrouter.router.feedback.stored import StoredFeedback, open_feedback
 from fedrouter.router.settings import NodeSettings
+from fedrouter.router.shared_store.sent_log import has_follower
 
 _CONCURRENT_JOB_COUNT = 8
 _EMBEDDED_QUERY_COUNT = 256
@@ -103,7 +106,12 @@ class Calibration:
         if source.embedder is None:
             raise InvalidInputError("the federation names no embedder, so the log config needs [embedder]")
         self._embedder = source.embedder
-        self._add_records = functools.partial(add_single_batch, node.store, node.data_directory, "calibration")
+        self._sent_logs, self._feedback = ClientSentLogs(node.store, state_directory), open_feedback(node)
+        sent_directory = node.data_directory
+        if node.store.is_shared and not (is_dry_run or has_follower(node.data_directory)):
+            self._sent_logs.create_directory(node.feedback_retention_days)
+            self._feedback, sent_directory = StoredFeedback(self._sent_logs), self._sent_logs.data_directory
+        self._add_records = functools.partial(add_single_batch, node.store, sent_directory, "calibration")
         self._config, self._status, self._judge = config, status, config.judge.model
         self._judge_settings, self._ledger_store = config.judge, LedgerStore(state_directory)
         if not is_dry_run and node.data_directory.exists():
@@ -116,7 +124,7 @@ class Calibration:
         names = [name for name in pool if name in config.upstreams and name not in blocked_models]
         if self._judge in blocked_models or set(models or ()) - set(names):
             raise InvalidInputError(f"models={models} and judge={self._judge}, expected unblocked ones of {names}")
-        self._feedback, space = open_feedback(node), status.embedding_space
+        space = status.embedding_space
         stored = StoredGrades(self._feedback.read_lines(), space)
         used_ids = stored.unusable_ids
         queries = source.read_queries(pool, space)
@@ -126,7 +134,7 @@ class Calibration:
         if (provider := source.embedder.provider) and not is_dry_run:
             hashes = {value for query in plan.list_queries() for value in query.client_hashes or [0]}
             record_recipient(state_directory, provider, hashes)
-            send_recipients(state_directory, node.store)
+            send_recipients(state_directory, self._sent_logs.add_records)
         # A dry run sends no text to a hosted embedder.
         if source.erased_set and not (is_dry_run and source.config.embedder and source.config.embedder.base_url):
             plan = plan.omit_queries(self._find_erased_queries(source, plan.list_queries()))
@@ -174,6 +182,8 @@ class Calibration:
                 await self._run_concurrently(self._run_query, self._queue.fixed_jobs, report_progress)
         finally:
             self._state.save_file()
+        with contextlib.suppress(StoreUnavailableError):  # This flushes the sent logs, and the client repeats it.
+            await asyncio.to_thread(self._sent_logs.send_missing_rows)
 
     def create_report(self) -> CalibrationReport:
         graded_count = self._graded_counts.total()

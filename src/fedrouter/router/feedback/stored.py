@@ -7,6 +7,7 @@ import os
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
+from typing import Protocol
 
 import numpy as np
 
@@ -14,6 +15,7 @@ from fedrouter.embedders.text_digest import find_erased_digests
 from fedrouter.embedders.text_encryption import DigestDecryptor, DigestEncryptor, get_key_directory
 from fedrouter.errors import FedRouterError
 from fedrouter.firm_store import decision_keys, grades
+from fedrouter.firm_store.core import FirmStore
 from fedrouter.firm_store.erasures import load_erasures
 from fedrouter.formats import key_files
 from fedrouter.formats.erasure_log import ErasedSet
@@ -51,10 +53,23 @@ _REPEAT_SECONDS = 30.0
 _Entry = tuple[FeedbackRow | StoredEvaluation, bytes]  # A row and its line.
 
 
+class FeedbackSettings(Protocol):
+    """The part of NodeSettings that StoredFeedback needs."""
+
+    @property
+    def store(self) -> FirmStore: ...
+    @property
+    def data_directory(self) -> Path: ...
+    @property
+    def name(self) -> str: ...
+    @property
+    def feedback_retention_days(self) -> int | None: ...
+
+
 class StoredFeedback:
     """It has the methods of FeedbackFiles. Any number of nodes may write at once."""
 
-    def __init__(self, settings: NodeSettings) -> None:
+    def __init__(self, settings: FeedbackSettings) -> None:
         self._store, self._data_directory, self._node_name = settings.store, settings.data_directory, settings.name
         self._retention_days, self._erasure_log = (
             settings.feedback_retention_days,

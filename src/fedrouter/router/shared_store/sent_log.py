@@ -28,6 +28,8 @@ from fedrouter.router.state.retention_clock import get_retention_time
 from fedrouter.router.storage.log_files import delete_expired_file, flush_file, write_content
 
 GRADES_DIRECTORY_NAME, USAGE_DIRECTORY_NAME = "sent-grades.1", "sent-usage.1"
+# It marks a directory whose sent logs a client follows.
+CLIENT_FILE_NAME = "client.json"
 _RETENTION_DAYS = 30
 _MAX_DIRECTORY_SIZE = 1 << 30
 _MAX_FILE_SIZE, _MAX_FILE_SECONDS = 16 << 20, 86_400
@@ -97,8 +99,8 @@ class SentLog:
 
 
 def has_follower(data_directory: Path) -> bool:
-    """Only a node erases and expires sent logs. A calibration can have a directory of its own."""
-    return (data_directory / STATE_FILE_NAME).exists()
+    """Only a node or a client erases and expires sent logs. A calibration can have a directory of its own."""
+    return (data_directory / STATE_FILE_NAME).exists() or (data_directory / CLIENT_FILE_NAME).exists()
 
 
 def list_sent_files(directory: Path) -> list[SentFile]:
