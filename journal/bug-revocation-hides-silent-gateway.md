@@ -10,4 +10,4 @@
 
 **Cost.** One poll of the nodes, or 4 s if one is silent.
 
-**Test.** `test_revocation_exits_75_until_a_silent_gateway_is_retired`.
+**Test.** `test_change_of_a_key_exits_75_until_a_silent_gateway_is_retired`.

@@ -53,7 +53,6 @@ from fedrouter.formats.erasure_log import (
 )
 from fedrouter.formats.files import BLEND_FILE_NAME, create_private_directory
 from fedrouter.formats.identifiers import Identifier
-from fedrouter.integrations.gateway.key_copy import update_key_copies
 from fedrouter.integrations.usage.erasure import UsageFiles
 from fedrouter.integrations.usage.reading import has_answer_record
 from fedrouter.numerics.arrays import Array
@@ -74,6 +73,7 @@ from fedrouter.router.erasure.stored import finish_store_erasures, list_stored_r
 from fedrouter.router.erasure.unattributed import UnattributedRecords, find_candidates, find_unattributed_records
 from fedrouter.router.feedback.key_directory import KeyDirectory
 from fedrouter.router.shared_store.audit_erasure import StoredAuditStore
+from fedrouter.router.state.key_copies import update_key_copies
 from fedrouter.router.state.release_lock import check_release
 
 # Holds a log of the unattributed decisions that await the user's answer. `client run` may deliver the erasure to the

@@ -119,7 +119,7 @@ def change_key_settings(
     store_url: StoreUrlOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Change the settings of keys. Their secrets and their spend stay."""
+    """Change the settings of keys. Their secrets and spend stay. Exit with 75 if a node cannot reach the store."""
     changes = _collect_fields(
         team, monthly_budget, requests_per_minute, tokens_per_minute, allowed_models, client, matter
     )
@@ -138,12 +138,7 @@ def revoke_keys(
     as_json: JsonOption = False,
 ) -> None:
     """Revoke keys for good. Their requests in progress finish. Exit with 75 if a node cannot reach the firm store."""
-    from fedrouter.cli.firm_blocks import list_silent_nodes
-
     _change_keys(store_url, data_directory, key_ids, users, {"is_revoked": True}, as_json)
-    with _open_store(store_url, data_directory) as store:
-        if store.is_shared and list_silent_nodes(store):  # They may still accept these keys.
-            raise typer.Exit(RetryLaterError.exit_status)
 
 
 def _open_store(store_url: str | None, data_directory: Path | None, may_create: bool = False) -> "FirmStore":
@@ -159,17 +154,20 @@ def _change_keys(
     store_url: str | None, data_directory: Path | None, key_ids: list[str] | None, users: list[str] | None,
     changes: dict[str, Any], as_json: bool,
 ) -> None:  # fmt: skip
+    from fedrouter.cli.firm_blocks import list_silent_nodes
     from fedrouter.firm_store.keys import change_keys
-    from fedrouter.integrations.gateway.key_copy import COPY_SUFFIX, save_key_copy
     from fedrouter.router.state.identity import find_floor_path
+    from fedrouter.router.state.key_copies import COPY_SUFFIX, save_key_copy
 
     if not key_ids and not users:
         raise InvalidInputError("no key is selected, expected a key ID or --user")
     with _open_store(store_url, data_directory) as store:
         keys = store.run(change_keys, set(key_ids or ()), set(users or ()), changes)
-    if data_directory is not None and (floor_path := find_floor_path(data_directory)):
-        save_key_copy(floor_path.with_suffix(COPY_SUFFIX), keys)  # A stopped gateway may return on an old disk.
-    _print_keys(keys, as_json)
+        if data_directory is not None and (floor_path := find_floor_path(data_directory)):
+            save_key_copy(floor_path.with_suffix(COPY_SUFFIX), keys)  # A stopped gateway may return on an old disk.
+        _print_keys(keys, as_json)
+        if store.is_shared and list_silent_nodes(store):  # They may still apply the earlier settings.
+            raise typer.Exit(RetryLaterError.exit_status)
 
 
 def _collect_fields(*values: Any) -> dict[str, Any]:

@@ -61,9 +61,9 @@ class NodeTimeoutError(RetryLaterError):
 class NodeReport(msgspec.Struct, kw_only=True):
     """`follower_id` is new at each start of a process, and `node_key` is not.
 
-    As of `controls_revision`, the node applies the blocks and the erasures. As of `erasure_revision`, it also has the
-    blend, and has redacted its files. As of `audit_revision`, the store has its audit records. `disk_signature` differs
-    on an empty or restored disk.
+    As of `controls_revision`, the node applies the blocks and the erasures, and has the keys. As of `erasure_revision`,
+    it also has the blend, and has redacted its files. As of `audit_revision`, the store has its audit records.
+    `disk_signature` differs on an empty or restored disk.
     """
 
     follower_id: str

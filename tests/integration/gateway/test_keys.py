@@ -440,10 +440,13 @@ def test_revocation_survives_an_old_disk_while_the_store_is_down(
 
 
 @pytest.mark.replicated
-def test_revocation_exits_75_until_a_silent_gateway_is_retired(start_shared_gateway):
+def test_change_of_a_key_exits_75_until_a_silent_gateway_is_retired(start_shared_gateway):
     with start_shared_gateway("a") as gateway:
         add_key(gateway, "--user=ann")
-    result = run_command("gateway", "key", "revoke", "--user=ann", gateway.store_option, "--json", expected_status=75)
+    options = "--user=ann", gateway.store_option, "--json"
+    result = run_command("gateway", "key", "set", "--monthly-budget=1", *options, expected_status=75)
+    assert json.loads(result.stdout)[0]["monthly_budget"] == 1
+    result = run_command("gateway", "key", "revoke", *options, expected_status=75)
     assert json.loads(result.stdout)[0]["is_revoked"]
     (name,) = re.findall(r"nodes=\['(.+)'\] are stopped or cut off", result.stderr)
     run_command("router", "retire", name, gateway.store_option)

@@ -1,5 +1,6 @@
 """In-process nodes with a shared firm store, and the data directories of earlier releases in it."""
 
+import asyncio
 import contextlib
 import functools
 import math
@@ -9,17 +10,21 @@ import shutil
 import signal
 import threading
 import time
+from unittest import mock
 
 import pytest
 import sqlalchemy
 
 from fedrouter.cluster.processes import send_signal
 from fedrouter.cluster.store.postmaster import find_server_processes
+from fedrouter.errors import AuthenticationError
 from fedrouter.firm_store import audit, transaction_size
 from fedrouter.firm_store.blend import get_blend_version
 from fedrouter.firm_store.controls import change_firm_blocks, wait_for_nodes
 from fedrouter.firm_store.core import StoreUnavailableError
+from fedrouter.firm_store.keys import change_keys, generate_key, save_keys
 from fedrouter.formats.erasure_log import ErasureEntry, create_erasure_entry
+from fedrouter.integrations.gateway.access import AccessControl
 from fedrouter.policy.table.blend.rows import create_empty_blend
 from fedrouter.router.audit.replay import replay_log
 from fedrouter.router.erasure.blends import BlendStore
@@ -28,8 +33,10 @@ from fedrouter.router.shared_store.audit import AuditUploader, StoredSegments
 from fedrouter.router.shared_store.audit_erasure import StoredAuditStore
 from fedrouter.router.shared_store.blend import BlendExchange, publish_blend
 from fedrouter.router.shared_store.tables import load_stored_table
+from fedrouter.router.state.key_copies import COPY_SUFFIX, save_key_copy
 from fedrouter.router.state.table_loader import load_served_table
 from fedrouter.router.state.table_store import get_table_path
+from fedrouter.router.state.version_floor import open_floors
 from tests.support.cluster import wait_until
 from tests.support.firm_store import run_statement, stop_database
 from tests.support.routing import create_blend, create_embeddings
@@ -56,6 +63,32 @@ def test_audit_log_of_an_earlier_release_replays_and_is_erased_in_the_store(name
         assert StoredAuditStore(store).redact_records(create_erasure_entry({"query_id": decision_ids[:1]})) == 1
         report = replay_store(store, CREDENTIALS)
     assert (report.is_verified, report.replayed_count, {gap.cause for gap in report.gaps}) == (True, 2, {"erased"})
+
+
+def test_confirmed_revocation_reaches_a_worker_that_has_lost_the_store(publisher, open_router, postgres_database_url):
+    """The worker stands for one whose link fails between the follower's confirmation and its own next read."""
+
+    async def wait_for_refusal():
+        task = asyncio.ensure_future(access.follow_store())
+        try:
+            async with asyncio.timeout(60):
+                while access.get_grant(key.digest, "caller"):
+                    await asyncio.sleep(0.05)
+        finally:
+            task.cancel()
+
+    publisher.publish_table(1)
+    router, (key, _) = open_router(store_url=postgres_database_url), generate_key({"user": "ann"})
+    router.store.run(save_keys, [key])
+    save_key_copy(open_floors(router.settings)[1].path.with_suffix(COPY_SUFFIX), [key])
+    access = AccessControl(router.settings, b"token", lambda budgets: None)
+    router.store.run(change_keys, [key.key_id], [], {"is_revoked": True})
+    assert not wait_for_nodes(router.store, "controls_revision", 60).silent_nodes
+    with (
+        mock.patch.object(router.store, "run_async", side_effect=StoreUnavailableError("the link is down")),
+        pytest.raises(AuthenticationError),
+    ):
+        asyncio.run(wait_for_refusal())
 
 
 def test_forked_children_route_and_their_records_reach_the_store(publisher, open_router, postgres_database_url):

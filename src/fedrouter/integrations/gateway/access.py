@@ -88,6 +88,7 @@ class AccessControl:
         """Each worker runs this until it ends. A stalled disk or write delays no revocation."""
         steps = {
             "read the keys": self._apply_new_keys,
+            "read the copy of the keys": self._apply_copied_keys,
             "copy the keys": self._copy.save_copies,
             "share the rate limits": self.rate_limiter.exchange_reports,
         }
@@ -110,6 +111,10 @@ class AccessControl:
 
     async def _apply_new_keys(self) -> None:
         if await self._copy.fetch_keys():
+            self._create_grants()
+
+    async def _apply_copied_keys(self) -> None:
+        if await self._copy.read_floor_copy():
             self._create_grants()
 
     def _create_grants(self) -> None:

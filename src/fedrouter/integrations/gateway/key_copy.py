@@ -1,60 +1,17 @@
-"""A worker's copy of the firm's keys, which also serves while the store is down. See journal/gateway-keys.md.
-
-One file is in the data directory. A second is beside the second floor, which an old or full disk spares.
-"""
+"""A worker's copy of the firm's keys, which also serves while the store is down. See journal/gateway-keys.md."""
 
 import asyncio
 import logging
 from collections.abc import Iterable
 from pathlib import Path
-from typing import Literal
-
-import msgspec
 
 from fedrouter.errors import FedRouterError
 from fedrouter.firm_store.core import STORE_FILE_NAME, FirmStore
 from fedrouter.firm_store.keys import GatewayKey, load_keys, revoke_lost_keys, save_keys
-from fedrouter.formats.files import write_file_atomically
-from fedrouter.router.state.identity import find_floor_path
-from fedrouter.router.state.locks import hold_lock, open_private_file
-
-_FILE_NAME, COPY_SUFFIX = "keys.json", ".keys"
+from fedrouter.router.state.key_copies import COPY_SUFFIX, KEY_FILE_NAME, merge_keys, read_key_copy, save_key_copy
+from fedrouter.router.state.locks import get_file_signature
 
 _logger = logging.getLogger(__name__)
-
-
-class _KeyFile(msgspec.Struct, frozen=True):
-    format_version: Literal[1, 2]
-    keys: list[GatewayKey]
-
-
-def save_key_copy(path: Path, keys: Iterable[GatewayKey]) -> None:
-    """Add `keys` to the file, which another process may have given later changes."""
-    with open_private_file(f"{path}.lock") as lock_file, hold_lock(lock_file):
-        saved_keys = _read_key_copy(path)
-        if (merged_keys := _merge_keys(saved_keys or {}, keys)) != saved_keys:
-            write_file_atomically(path, msgspec.json.encode(_KeyFile(2, list(merged_keys.values()))))
-
-
-def update_key_copies(store: FirmStore, data_directory: Path) -> None:
-    """Give the existing copies of a gateway, which may be stopped, the changes that `store` has."""
-    floor_paths = [path.with_suffix(COPY_SUFFIX)] if (path := find_floor_path(data_directory)) else []
-    for copy_path in filter(Path.exists, [data_directory / _FILE_NAME, *floor_paths]):
-        save_key_copy(copy_path, store.run(load_keys)[1] or ())
-
-
-def _read_key_copy(path: Path) -> dict[str, GatewayKey] | None:
-    try:
-        return {key.key_id: key for key in msgspec.json.decode(path.read_bytes(), type=_KeyFile).keys}
-    except FileNotFoundError:
-        return None
-    except (OSError, ValueError) as error:
-        _logger.warning("the copy of the keys is unreadable", extra={"cause": str(error)})
-        return None
-
-
-def _merge_keys(keys: dict[str, GatewayKey], other_keys: Iterable[GatewayKey]) -> dict[str, GatewayKey]:
-    return keys | {key.key_id: key.merge_copy(keys.get(key.key_id)) for key in other_keys}
 
 
 class KeyCopy:
@@ -62,13 +19,14 @@ class KeyCopy:
 
     def __init__(self, store: FirmStore, data_directory: Path, floor_path: Path | None = None) -> None:
         self._store = store
-        self._paths = [data_directory / _FILE_NAME, *([floor_path.with_suffix(COPY_SUFFIX)] if floor_path else [])]
+        self._paths = [data_directory / KEY_FILE_NAME, *([floor_path.with_suffix(COPY_SUFFIX)] if floor_path else [])]
         self._state_id: str | None = None
         self._lost_keys: list[GatewayKey] = []
         self._has_news = False
+        self._floor_signature: str | None = None
         self.keys: dict[str, GatewayKey] | None = None
         for path in self._paths:
-            if (saved_keys := _read_key_copy(path)) is not None:
+            if (saved_keys := read_key_copy(path)) is not None:
                 self._merge_keys(saved_keys.values())
         if store.is_shared and (data_directory / STORE_FILE_NAME).exists():
             self._merge_lone_store(data_directory)
@@ -83,6 +41,20 @@ class KeyCopy:
         self._lost_keys = [key for key in keys.values() if key != stored_by_id.get(key.key_id)]
         self._has_news = True
         return True
+
+    async def read_floor_copy(self) -> bool:
+        """Return whether it had news. The node's follower puts a change there before it confirms that to a command."""
+        return self._store.is_shared and self._take_keys(await asyncio.to_thread(self._read_changed_file))
+
+    def _read_changed_file(self) -> dict[str, GatewayKey] | None:
+        old_signature, self._floor_signature = self._floor_signature, get_file_signature(self._paths[-1])
+        return None if self._floor_signature == old_signature else read_key_copy(self._paths[-1])
+
+    def _take_keys(self, saved_keys: dict[str, GatewayKey] | None) -> bool:
+        old_keys = self.keys
+        has_news = saved_keys is not None and self._merge_keys(saved_keys.values()) != old_keys
+        self._has_news |= has_news
+        return has_news
 
     async def save_copies(self) -> None:
         """Update the files, and give a restored or new store what it lacks. Raise OSError or FedRouterError."""
@@ -106,5 +78,5 @@ class KeyCopy:
             _logger.error(f"the keys in {STORE_FILE_NAME} are unreadable", extra={"cause": str(error)})
 
     def _merge_keys(self, other_keys: Iterable[GatewayKey]) -> dict[str, GatewayKey]:
-        self.keys = _merge_keys(self.keys or {}, other_keys)
+        self.keys = merge_keys(self.keys or {}, other_keys)
         return self.keys

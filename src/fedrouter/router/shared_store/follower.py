@@ -11,7 +11,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from fedrouter.firm_store import controls, files
+from fedrouter.firm_store import controls, files, keys
 from fedrouter.firm_store.core import StoreUnavailableError
 from fedrouter.firm_store.erasure_lease import hold_erasure_lease
 from fedrouter.firm_store.membership import SHARED_MARKER_NAME, read_marker, write_marker
@@ -30,6 +30,7 @@ from fedrouter.router.shared_store.pacing import UploadPacer
 from fedrouter.router.shared_store.sent_usage import send_missing_usage
 from fedrouter.router.shared_store.tables import record_table
 from fedrouter.router.state.block_list import BlockList, get_judge_model_path
+from fedrouter.router.state.key_copies import COPY_SUFFIX, save_key_copy
 from fedrouter.router.state.locks import get_file_signature
 from fedrouter.router.state.shared_state import STORE_BATCH_RATE, STORE_UPLOAD_MS, SYNC_FAILURE_COUNT, SharedState
 from fedrouter.router.state.version_floor import open_floors
@@ -66,6 +67,7 @@ class StoreFollower:
         self._marker_paths = settings.data_directory / SHARED_MARKER_NAME, get_marker_copy_path(settings)
         self._start_time_ms: int | None = None
         self._exchanged_erasures: tuple[int, int, str | None] | None = None
+        self._key_state_id: str | None = None
         self._state: controls.FirmState | None = None
         self._is_reachable = self._has_controls = self._has_had_outage = False
         self._first_poll_event = threading.Event()
@@ -178,7 +180,9 @@ class StoreFollower:
             self._grade_sharing.fetch_key()
         self._blend_state = state
         self._blend_event.set()
-        self._has_controls, report.controls_revision = True, state.revision
+        self._has_controls = True
+        if report.controls_revision != state.revision and self._copy_keys():
+            report.controls_revision = state.revision
         if (
             report.erasure_revision != state.revision
             and has_erasures
@@ -188,6 +192,24 @@ class StoreFollower:
             and get_file_signature(self._erasures.log.path) == log_signature
         ):
             report.erasure_revision = state.revision
+
+    def _copy_keys(self) -> bool:
+        """Return whether a gateway's workers can read the keys without the store, which they may lose at any time.
+
+        The data directory's copy is left to them, because a stalled disk must delay no poll.
+        """
+        if (path := self._marker_paths[1].with_suffix(COPY_SUFFIX)).exists():
+            state_id, stored_keys = self._store.run(keys.load_keys, self._key_state_id)
+            try:
+                if stored_keys is not None:
+                    save_key_copy(path, stored_keys, may_wait=False)
+            except BlockingIOError:
+                return False
+            except OSError as error:  # A full disk must not keep a block from being confirmed.
+                _logger.warning("cannot copy the keys", extra={"cause": str(error)})
+            else:
+                self._key_state_id = state_id
+        return True
 
     def _join_store(self, store_id: str) -> bool:
         """Return whether the node is new to this store. Its blocks are there before its marker says otherwise."""

@@ -42,9 +42,12 @@ def is_file_locked(path: Path) -> bool:
 
 
 @contextmanager
-def hold_lock(file: FileIO) -> Iterator[None]:
-    """Wait for an exclusive lock. Closing the file would leave the lock with a child that was forked meanwhile."""
-    fcntl.flock(file, fcntl.LOCK_EX)
+def hold_lock(file: FileIO, may_wait: bool = True) -> Iterator[None]:
+    """Wait for an exclusive lock, or without `may_wait` raise BlockingIOError.
+
+    Closing the file would leave the lock with a child that was forked meanwhile.
+    """
+    fcntl.flock(file, fcntl.LOCK_EX if may_wait else fcntl.LOCK_EX | fcntl.LOCK_NB)
     try:
         yield
     finally:
