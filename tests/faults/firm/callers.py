@@ -23,7 +23,7 @@ from fedrouter.cluster.info import RouterInfo
 from fedrouter.formats.identifiers import get_short_decision_id
 from tests.faults.firm.billing_provider import FILE_PARTS
 from tests.faults.firm.history import Call, Grade
-from tests.faults.firm.provider import OUTPUT_TOKENS, create_answer_message, format_directive
+from tests.faults.firm.provider import DEAREST_STABLE_INDEX, OUTPUT_TOKENS, create_answer_message, format_directive
 from tests.faults.history import HistoryWriter
 
 MATTERS = tuple(f"matter-{index:03}-label" for index in range(60))
@@ -39,7 +39,7 @@ _TIMEOUT_SECONDS = 120
 _SESSION_WEIGHTS, _SESSION_CALL_COUNTS = (25, 15, 20, 16, 12, 12, 8, 6), (1, 2, 4, 1, 1, 1, 1, 1)
 _CALLS_PER_SESSION = sum(map(operator.mul, _SESSION_WEIGHTS, _SESSION_CALL_COUNTS)) / sum(_SESSION_WEIGHTS)
 CHAT_PATH, PATHS = "chat/completions", tuple(FILE_PARTS)
-# The keys of a team have one kind of call, so that no budget ends with a call of a record cost.
+# A call of a record cost may exceed a budget. So a team's keys have one kind of call, or each starts with the dearest.
 LIMITED_TEAM_SIZE = 3
 # A limited key lasts about 5 s, so that budgets run out during every kind of fault.
 KEY_CALLS_PER_RATE = 0.4
@@ -55,8 +55,7 @@ class Key(msgspec.Struct):
 
 
 class LoadSettings(msgspec.Struct, kw_only=True):
-    """The rates are those of one process. `limited_keys` are used in order, each until its budget is spent,
-    or until it has had far more requests than that buys.
+    """The rates are those of one process. `limited_keys` are used in order, each until its budget is spent.
 
     `restricted_key` may use only the last stable model.
     """
@@ -83,7 +82,7 @@ class Callers:
         self._writer = HistoryWriter(Path(settings.history_directory, f"callers-{process_index}"))
         self._rng = random.Random(f"{settings.seed} {process_index}")
         self._gateways, self._limited_index = itertools.cycle(settings.gateways), 0
-        self._limited_call_count = 0
+        self._users_with_dearest_call = set()
         self._request_ids = (f"{self._rng.getrandbits(80):020x}" for _ in itertools.count())
 
     async def run_sessions(self, stop_event):
@@ -109,6 +108,7 @@ class Callers:
         return {
             "path": self._rng.choice(PATHS), "has_file": self._rng.random() < 0.15,
             "is_cancelled": self._rng.random() < 0.1, "stated_tokens": self._rng.choice((None,) * 6 + (0, 1, 30_000)),
+            "has_output_limit": self._rng.random() < 0.7, "has_quality_limit": self._rng.random() < 0.5,
         }  # fmt: skip
 
     async def _run_chat(self, key=None, model="", size=None, **fields):
@@ -125,21 +125,22 @@ class Callers:
         Only the calls with a file are cancelled, because a gateway never learns what another cancelled call has cost.
         """
         index = self._rng.randint(0, self._limited_index) if self._rng.random() < 0.2 else self._limited_index
-        self._limited_call_count += index == self._limited_index
-        if self._limited_call_count > 3 * KEY_CALLS_PER_RATE * self._settings.requests_per_second + 30:
-            self._advance_limited_key()
-        models, group_index = self._settings.stable_models, index // LIMITED_TEAM_SIZE
-        fields = {"has_file": True} if group_index % 4 == 1 else {"has_file": False, "is_cancelled": False}
+        key, models = self._settings.limited_keys[index], self._settings.stable_models
+        kind_index, is_mixed = divmod(index // LIMITED_TEAM_SIZE + 1, 2)
+        has_file, model, fields = kind_index % 2 == 0, models[kind_index % len(models)], {}
+        if is_mixed and key.user in self._users_with_dearest_call:
+            has_file, model = self._rng.random() < 0.3, self._rng.choice(("", "", *models))
+            fields = {} if model else {"allowed_models": models}
+        elif is_mixed:
+            has_file, model = True, models[DEAREST_STABLE_INDEX]
+        fields |= {"has_file": has_file} | ({} if has_file else {"is_cancelled": False})
         # Calls near the end of a budget run one at a time, so only short ones reach 402 soon.
-        fields["stream_seconds"] = self._settings.stream_seconds if group_index % 4 == 2 else 1
-        key, model = self._settings.limited_keys[index], models[group_index % len(models)]
+        fields["stream_seconds"] = self._settings.stream_seconds if kind_index % 3 == 1 else 1
         call = await self._run_chat(key, model, MIN_PROMPT_SIZE, **fields)
+        if call.is_complete:
+            self._users_with_dearest_call.add(key.user)
         if call.is_over_budget() and index == self._limited_index:
-            self._advance_limited_key()
-
-    def _advance_limited_key(self):
-        self._limited_index = min(self._limited_index + 1, len(self._settings.limited_keys) - 1)
-        self._limited_call_count = 0
+            self._limited_index = min(index + 1, len(self._settings.limited_keys) - 1)
 
     async def _probe_block(self):
         await self._run_chat(model=self._rng.choice(self._settings.blockable_models))
@@ -173,9 +174,12 @@ class Callers:
         messages = [{"role": "user", "content": self._draw_prompt()}]
         fields = {"required_model": self._rng.choice(self._settings.stable_models)}
         path = CHAT_PATH if kind == "tool_result" else self._rng.choice(PATHS)
+        # The quality limit of long prompts may end a poor model's conversation, but not its tool exchange.
+        shape = {"path": path, "has_quality_limit": kind == "tool_result" and self._rng.random() < 0.5}
+        shape["has_output_limit"] = self._rng.random() < 0.7
         for index in range(turn_count):
             calls_tool = kind == "tool_result" and index < turn_count - 1
-            call, messages = await self._send_turn(key, labels, messages, calls_tool, path=path, **fields)
+            call, messages = await self._send_turn(key, labels, messages, calls_tool, **shape, **fields)
             if not call.is_complete:
                 return
             role = {"role": "tool", "tool_call_id": f"call_{call.request_id}"} if calls_tool else {"role": "user"}
@@ -183,20 +187,24 @@ class Callers:
             fields = {"kind": kind, "previous_id": call.request_id}
 
     async def _send_turn(
-        self, key, labels, messages, calls_tool=False, kind="chat", path=CHAT_PATH, stream_seconds=None, **fields
-    ):
+        self, key, labels, messages, calls_tool=False, kind="chat", path=CHAT_PATH, stream_seconds=None,
+        allowed_models=(), **fields,
+    ):  # fmt: skip
         """Return the last call and its messages. Like a load balancer, try the next gateway after no reply."""
         stream_seconds = min(stream_seconds or math.inf, self._settings.stream_seconds)
+        fields["has_output_limit"] = fields.get("has_output_limit", True) or path == "messages"
+        allowed_models = [model] if (model := fields.get("required_model")) else allowed_models
         first_index = self._settings.gateways.index(next(self._gateways))
         for gateway in self._settings.gateways[first_index:] + self._settings.gateways[:first_index]:
             request_id, seconds = next(self._request_ids), self._rng.uniform(0, 2 * stream_seconds)
             content = f"{messages[-1]['content']} {format_directive(request_id, seconds, calls_tool)}"
             sent_messages, is_stream = [*messages[:-1], messages[-1] | {"content": content}], self._rng.random() < 0.8
-            body = _create_body(path, sent_messages, fields.get("has_file")) | {"stream": is_stream}
+            body = _create_body(path, sent_messages, fields.get("has_file"), fields["has_output_limit"])
+            body["stream"] = is_stream
             body |= {"tools": _TOOLS} if calls_tool or kind == "tool_result" else {}
-            # The quality limit of long prompts would end a poor model's conversation.
-            body["fedrouter"] = {"cost_weight": 10, "max_quality_loss": 1, "input_tokens": fields.get("stated_tokens")}
-            body["fedrouter"] |= {"allowed_models": [model]} if (model := fields.get("required_model")) else {}
+            body["fedrouter"] = {"cost_weight": 10, "input_tokens": fields.get("stated_tokens")}
+            body["fedrouter"] |= {} if fields.get("has_quality_limit") else {"max_quality_loss": 1}
+            body["fedrouter"] |= {"allowed_models": allowed_models} if allowed_models else {}
             headers = {"authorization": f"Bearer {key.key}"}
             if self._rng.random() < 0.5:
                 body["fedrouter"] |= labels
@@ -265,13 +273,13 @@ class Callers:
                 await asyncio.sleep(1)
 
 
-def _create_body(path, messages, has_file):
+def _create_body(path, messages, has_file, has_output_limit):
     is_responses = path == "responses"
     if has_file:
         text = {"type": "input_text" if is_responses else "text", "text": messages[0]["content"]}
         messages = [messages[0] | {"content": [text, FILE_PARTS[path]]}, *messages[1:]]
     names = ("input", "max_output_tokens") if is_responses else ("messages", "max_tokens")
-    return {"model": "auto", names[0]: messages, names[1]: OUTPUT_TOKENS}
+    return {"model": "auto", names[0]: messages} | ({names[1]: OUTPUT_TOKENS} if has_output_limit else {})
 
 
 async def _read_replies(response):

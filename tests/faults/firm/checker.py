@@ -31,6 +31,8 @@ def count_required_activity(timeline):
         "apis_beyond_two": len({call.path for call in timeline.gateway_calls if call.is_complete}) - 2,
         "answers_with_a_file": sum(call.has_file for call in timeline.decided_calls),
         "answers_with_a_wrong_size": sum(call.stated_tokens is not None for call in timeline.decided_calls),
+        "answers_without_an_output_limit": sum(not call.has_output_limit for call in timeline.decided_calls),
+        "answers_under_the_quality_limit": sum(call.has_quality_limit for call in timeline.decided_calls),
         "cancelled_calls": sum(call.is_cancelled for call in calls),
         "acknowledged_grades": len({grade.decision_id for grade in grades if grade.status == 200}),
         "judged_answers": sum(delivery.model == JUDGE_MODEL for delivery in timeline.get_events(Delivery)),

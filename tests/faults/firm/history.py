@@ -31,7 +31,7 @@ class Call(Event):
     `decision_id` is the short ID, which arrived at `decision_time`. `previous_id` is the `request_id` of the turn that
     a "follow_up" or a "tool_result" continues. `avoided_models` are the reply's `failed_models` and `skipped_models`.
     Only a call with a rotated key has a `key_id`. `permitted_models` are those that its key or its client may use.
-    With `is_cancelled`, the caller closed the stream after its first event.
+    With `is_cancelled`, the caller closed the stream after its first event. `has_quality_limit` is the default one.
     """
 
     request_id: str
@@ -50,6 +50,8 @@ class Call(Event):
     is_stream: bool = False
     has_file: bool = False
     is_cancelled: bool = False
+    has_output_limit: bool = True
+    has_quality_limit: bool = False
     prompt_size: int = 0
     status: int = 0
     error: str = ""

@@ -1,8 +1,10 @@
 """What a firm's administrator and its client do during the faults, through the commands of the manual."""
 
+import ast
 import contextlib
 import itertools
 import json
+import re
 import shutil
 import subprocess
 import threading
@@ -23,6 +25,7 @@ from tests.support.cluster import wait_until
 
 RECOVERY_TIMEOUT_SECONDS = 180
 _RETRY_EXIT_STATUS = 75
+_SILENT_NODES_PATTERN = re.compile(r"nodes=(\[.*\]) are stopped or cut off")
 _REFILL_ERRORS = "a key ID is unknown", "have no key", "are not blocked"
 
 
@@ -41,21 +44,23 @@ class Operations:
 
     def run_command(self, *arguments, accepted_statuses=(0,)):
         """Repeat the command while it exits 75, and return its JSON output."""
-        return _repeat_call(lambda: self._try_command(*arguments, accepted_statuses=accepted_statuses))
+        return _repeat_call(lambda: self._try_command(*arguments, accepted_statuses=accepted_statuses))[0]
 
     def _try_command(self, *arguments, accepted_statuses=(0,)):
+        """Return the JSON output, and the silent nodes of the command's warning."""
         command = [*FEDROUTER_COMMAND, *map(str, arguments), f"--store-url={self.store_url}", "--json"]
         result = subprocess.run(command, cwd=self.directory, capture_output=True, text=True, timeout=700)
         description = f"{arguments} exited {result.returncode}: {result.stderr[-1500:]}"
         # Until the nodes have returned a key or a block, a command cannot tell it from a mistyped one.
         is_refilling = self.is_store_restored and any(text in result.stderr for text in _REFILL_ERRORS)
-        has_silent_node = '"silent_nodes"' in result.stdout or ("revoke" in arguments and "cut off" in result.stderr)
-        if result.returncode == _RETRY_EXIT_STATUS and has_silent_node:
-            return json.loads(result.stdout)  # The checker holds all other nodes to this change.
+        warning = _SILENT_NODES_PATTERN.search(result.stderr)
+        silent_nodes = tuple(ast.literal_eval(warning[1])) if warning else ()
+        if result.returncode == _RETRY_EXIT_STATUS and silent_nodes:
+            return json.loads(result.stdout), silent_nodes  # The checker holds all other nodes to this change.
         if result.returncode == _RETRY_EXIT_STATUS or is_refilling:
             raise RetryLaterError(description)
         assert result.returncode in accepted_statuses, description
-        return json.loads(result.stdout)
+        return json.loads(result.stdout), ()
 
     def lose_client_disk(self):
         shutil.rmtree(self.state_directory, ignore_errors=True)
@@ -72,7 +77,7 @@ class Operations:
                     self._publish_round(earlier_round.round_id)
                 rounds = [self._admin.open_round(3600)]
             with self._upload_lock:
-                return rounds[0].round_id, self._try_command("client", "upload", "log.parquet", *options)
+                return rounds[0].round_id, self._try_command("client", "upload", "log.parquet", *options)[0]
 
         if not self.is_store_restored:
             self.lose_client_disk()
@@ -185,8 +190,11 @@ class Operations:
         self._completed_start_times[run_step] = float("inf")
 
     def _change_control(self, kind, subject, *arguments):
-        start_time, result = time.monotonic(), self.run_command(*arguments)
-        silent_nodes = () if kind == "revoke" else tuple(result["silent_nodes"])
+        """A block, an erasure or a revocation excuses its silent nodes only if it exits 75."""
+        start_time, (result, silent_nodes) = time.monotonic(), _repeat_call(lambda: self._try_command(*arguments))
+        if kind == "unblock":  # It exits 0, because a node that lacks it is on the safe side.
+            silent_nodes = tuple(result["silent_nodes"])
+        assert kind == "revoke" or tuple(result["silent_nodes"]) == silent_nodes, (arguments, result, silent_nodes)
         times = {"start_time": start_time, "end_time": time.monotonic()}
         self.writer.record_event(ControlChange(kind=kind, subject=subject, silent_nodes=silent_nodes, **times))
         return result

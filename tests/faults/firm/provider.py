@@ -22,6 +22,8 @@ from tests.support.mock_upstream import encode_typed_event
 
 # Input and output prices, so high that a conversation's prompt cache is worth more than any difference in quality.
 _PRICES = (1000, 4000), (1250, 2000), (800, 3000), (1500, 5000), (2000, 1000), (500, 1500)
+# Of the first three models, which are never blocked.
+DEAREST_STABLE_INDEX = 1
 OUTPUT_TOKENS, TOKENS_PER_FILE = 8, 3000
 _DELTAS = {
     "responses": encode_typed_event("response.output_text.delta", delta=" ", output_index=0, content_index=0),

@@ -33,7 +33,7 @@ def check_only_calls_on_a_failed_machine_fail(timeline):
     blocks, revocations = _list_blocks(timeline), {c.subject: c for c in timeline.list_changes("revoke")}
     additions = {change.subject: change for change in timeline.list_changes("add_key")}
     for call in timeline.calls.values():
-        if call.is_complete or call.is_cancelled or call.is_over_budget() or is_overloaded(call):
+        if call.is_complete or (call.is_cancelled and not call.error) or call.is_over_budget() or is_overloaded(call):
             continue
         if call.status == 401:
             revocation, addition = revocations.get(call.key_id or call.user), additions.get(call.key_id)
@@ -76,7 +76,7 @@ def check_conversations_and_tool_exchanges_keep_their_model(timeline):
             continue
         # The store has no hash of an erased matter's prompts.
         erasure = timeline.erasures.get(call.matter)
-        if call.kind == "follow_up" and not is_same_machine and erasure and call.end_time > erasure.start_time:
+        if call.kind == "follow_up" and not is_same_machine and erasure and call.decision_time > erasure.start_time:
             continue
         isolations = timeline.list_isolations(call.node) + timeline.list_isolations(previous.node)
         if call.kind == "tool_result" and not overlaps(span, timeline.list_interruptions(previous.node)):
@@ -147,7 +147,7 @@ def check_revoked_keys_are_refused(timeline):
     for revocation in timeline.list_changes("revoke"):
         for call in calls_by_subject.get(revocation.subject, ()):
             is_served = call.status == 200 or call.request_id in timeline.deliveries
-            if is_served and not timeline.may_lack_change(call, revocation):
+            if is_served and not timeline.may_lack_change(call, revocation, call.node not in revocation.silent_nodes):
                 yield f"{call} was served after {revocation}"
 
 

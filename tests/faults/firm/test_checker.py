@@ -53,6 +53,7 @@ class Example:
             UsageRecord("chat-0-judge", 0, JUDGE_MODEL, "", "", 0, 0, 0, 0.0, False, outcome="judge")
         )
         self.add_answer("chat", 10, path="/v1/responses", has_file=True, stated_tokens=0)
+        self.change_event("chat", has_output_limit=False, has_quality_limit=True)
         self.add_answer("follow_up", 20, kind="follow_up", previous_id="chat", node="g1", path="/v1/messages")
         self.add_answer("tool_result", 60, kind="tool_result", previous_id="chat", node="g1")
         self.add_answer("route", 60, kind="route", node="router")
@@ -124,6 +125,11 @@ class Example:
         self.change_event("block", silent_nodes=silent_nodes)
         self.add_answer("late", time, model="b", node=node)
 
+    def add_revoked_answer_in_a_partition(self, silent_nodes):
+        self.change_event("revoke", silent_nodes=silent_nodes)
+        self.add_fault("gateway", "partition", "g1", 95, 118)
+        self.add_answer("late", 120, user="revoked", node="g1")
+
     def find_violations(self):
         return check_history(Timeline(History(events=[*self.events.values(), self.state])), CHECKS)
 
@@ -188,6 +194,7 @@ CORRUPTIONS = {
     ],
     "check_only_calls_on_a_failed_machine_fail": [
         lambda example: example.change_event("interrupted", node="g1"),
+        lambda example: example.change_event("cancelled", error="upstream_failed: no answer"),
         lambda example: example.add_refused_wait(20, 30.5),
         lambda example: example.add_refused_wait(20, 80),
         lambda example: (
@@ -249,6 +256,8 @@ CORRUPTIONS = {
         ),
         lambda example: example.add_answer("late", 104, user="revoked"),
         lambda example: example.change_event("revoke", subject="key-1"),
+        lambda example: example.add_revoked_answer_in_a_partition(silent_nodes=()),
+        lambda example: example.add_revoked_answer_in_a_partition(silent_nodes=("g0",)),
     ],
     "check_erased_text_is_not_sent_to_the_judge": [
         lambda example: example.add_late_judge_call(99.1, 99.9),
@@ -286,10 +295,7 @@ PERMITTED_CHANGES = [
     lambda example: example.add_lost_answer(90, is_isolated=True),
     lambda example: example.add_blocked_answer(100, "g1", silent_nodes=("g1",)),
     lambda example: example.add_answer("late", 100, user="revoked", node="g1"),
-    lambda example: (
-        example.add_fault("gateway", "partition", "g1", 95, 118),
-        example.add_answer("late", 120, user="revoked", node="g1"),
-    ),
+    lambda example: example.add_revoked_answer_in_a_partition(silent_nodes=("g1",)),
 ]
 
 

@@ -136,16 +136,20 @@ class Timeline:
             if fault.start_time <= loss.start_time <= fault.end_time
         )
 
-    def may_lack_change(self, call, change):
+    def may_lack_change(self, call, change, is_confirmed=False):
         """Whether the node of `call` may not yet have read `change` from the store.
 
-        A node that started after the change must have it, unless it could not reach the store.
+        A node that started after the change must have it, unless it could not reach the store. One that
+        `is_confirmed` to have the change needs no store for it, until it loses its disk.
         """
         isolations = self.list_isolations(call.node)
         for restart in self.list_restarts(call.node):
             is_new_process = change.end_time < restart.end_time < call.start_time
             if is_new_process and not overlaps(restart, isolations):
                 return False
+        losses = self.list_disk_losses(call.node)
+        if is_confirmed and not any(change.start_time < loss.end_time < call.end_time for loss in losses):
+            isolations = self.disk_stalls
         deadline = change.end_time + self.poll_seconds
         pauses = [fault for fault in self.list_interruptions(call.node) if fault.kind == "pause"]
         for fault in sorted(isolations + pauses, key=lambda fault: fault.start_time):
