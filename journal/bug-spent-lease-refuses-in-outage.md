@@ -18,7 +18,21 @@ same bytes in both. Serving exceeds the budget in the second, and refusing fails
 the two histories apply, and leasing the whole rest to one worker refuses all the others. The limit is in `docs/guarantees.md`.
 
 Not agreed for a lone gateway, whose store is down when its disk is full or stalled. There B runs on A's machine, so the second
-history differs in bytes that A could read: the workers already share their rate limits through memory. Nobody has built that.
+history differs in bytes that A could read: the workers already share their rate limits through memory.
+
+**Attempt for a lone gateway.** Each worker without its store took an equal share of the budget's rest
+(`python -m benchmarks.alternatives.lone_budget_shares`, two workers, a budget of 100 USD).
+
+| History | Spent with leases | With shares |
+|---|---|---|
+| All workers stall | @A | @B |
+| All stall, the machine loses its power, and a new worker starts | @C | 199.50 |
+| Only one worker stalls | 99.75 | 148.75 |
+
+Sharing the spend through memory would repair the last row, but not the second. A stalled disk takes no write, so after a power loss the disk of a
+machine that spent the budget during a stall equals that of one which was idle. The new worker must serve in the second history, so the
+stalled one must not spend more than the tolerance in the first. No second model has judged this argument yet. It does not cover a full disk
+until the 8 MiB that each log reserves are used up. Serving that long needs the shared spend, in the admission of each request, and was not built.
 
 **Tests.** `test_worker_that_is_cut_off_keeps_the_budget_that_another_one_spends` runs the second history, and
 `test_outage_admits_only_the_lease` the first. `test_unspent_budget_serves_requests_throughout_an_outage` is expected to fail on SQLite.

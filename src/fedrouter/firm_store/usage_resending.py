@@ -2,11 +2,12 @@
 
 from collections.abc import Collection
 
-from sqlalchemy import Connection, delete, select
+from sqlalchemy import ColumnElement, Connection, delete, select
 
 from fedrouter.firm_store import bulk, usage
 from fedrouter.firm_store.topic import LONG_TIMEOUT_SECONDS, STORE_TIME, create_insert
 from fedrouter.firm_store.usage import (
+    IS_LIVE,
     IS_RESENDING,
     RETENTION_SECONDS,
     SILENCE_SECONDS,
@@ -23,6 +24,9 @@ from fedrouter.formats.usage import UsageRecord
 _MAX_AGE_SECONDS = RETENTION_SECONDS - 86_400
 # It holds the store's time of the latest `add_resent_batch`.
 _RESEND_DOCUMENT_NAME = "resend time"
+# It holds the store's time when a writer last found that no writer was live.
+_RETURN_DOCUMENT_NAME = "return time"
+_IS_UNHEARD = ~writers.c.is_closed & writers.c.end_time.is_(None) & ~IS_LIVE
 
 
 @TOPIC.procedure("read", LONG_TIMEOUT_SECONDS)
@@ -48,14 +52,34 @@ def add_resent_batch(connection: Connection, batch: Batch, node: str) -> bool:
     return len(recent_records) == len(batch.records)
 
 
+@TOPIC.procedure("shared")
+def record_return(connection: Connection) -> None:
+    """Call this before a writer's first heartbeat, and before the next after a failure.
+
+    A store that has heard no writer lately may be from a backup, which only its earlier writers can tell.
+    """
+    if not _has_writer(connection, IS_LIVE):
+        usage.set_document(connection, _RETURN_DOCUMENT_NAME, str(connection.execute(select(STORE_TIME)).scalar_one()))
+
+
 @TOPIC.procedure("read")
 def is_resend_pending(connection: Connection) -> bool:
-    """Only a running writer lists its loss. The records of a stopped one show only by their arrival."""
-    if (resend_time := usage.get_document(connection, _RESEND_DOCUMENT_NAME)) and (
-        abs(connection.execute(select(STORE_TIME)).scalar_one() - int(resend_time)) <= usage.SILENCE_SECONDS
-    ):
-        return True
-    return connection.execute(select(writers).where(IS_RESENDING).limit(1)).first() is not None
+    """Only a running writer lists its loss, before its heartbeat. A stopped one's shows by its records' arrival."""
+    # In this order, because each state leads to the next.
+    return (
+        (_is_recent(connection, _RETURN_DOCUMENT_NAME) and _has_writer(connection, _IS_UNHEARD))
+        or _has_writer(connection, IS_RESENDING)
+        or _is_recent(connection, _RESEND_DOCUMENT_NAME)
+    )
+
+
+def _has_writer(connection: Connection, condition: ColumnElement[bool]) -> bool:
+    return connection.execute(select(writers).where(condition).limit(1)).first() is not None
+
+
+def _is_recent(connection: Connection, document_name: str) -> bool:
+    content, now = usage.get_document(connection, document_name), connection.execute(select(STORE_TIME)).scalar_one()
+    return content is not None and abs(now - int(content)) <= usage.SILENCE_SECONDS
 
 
 @TOPIC.procedure("shared")

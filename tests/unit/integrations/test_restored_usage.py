@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import multiprocessing
 import os
 import random
@@ -150,6 +151,36 @@ def test_new_worker_leases_nothing_while_another_node_resends(
     else:
         store.run(usage_resending.add_resent_batch, usage.Batch("writer", [create_record("d-1", 0.0)], ()), "other")
     assert not is_admitted_before_a_resend(store, tmp_path / "new", tmp_path / "other", finish_resend)
+
+
+def test_new_worker_leases_nothing_until_a_restored_store_hears_its_earlier_writers(
+    store, postgres_database_url, tmp_path, monkeypatch
+):
+    """The other node sends nothing until the new worker has renewed its leases twice."""
+
+    def finish_resend(*arguments):
+        send_missing_usage(*arguments)
+        monkeypatch.setattr(usage, "SILENCE_SECONDS", -1)
+
+    monkeypatch.setattr(usage, "SILENCE_SECONDS", 600)
+    with contextlib.closing(UsageRecorder(store, tmp_path / "other", "other")) as recorder:
+        commit_records(recorder)
+        restore_store = save_store_backup(postgres_database_url)
+        recorder.append_record(create_record("d-0", 2.0))
+    restore_store()
+    age_heartbeats(store)
+    assert not is_admitted_before_a_resend(store, tmp_path / "new", tmp_path / "other", finish_resend)
+
+
+def test_store_that_returns_leases_once_it_hears_its_writers(store, monkeypatch):
+    monkeypatch.setattr(usage, "SILENCE_SECONDS", 600)
+    send_heartbeat = functools.partial(store.run, usage.add_live_batch, usage.Batch("writer", (), ()), "node", 0, True)
+    send_heartbeat()
+    age_heartbeats(store)
+    store.run(usage_resending.record_return)
+    assert store.run(usage_resending.is_resend_pending)
+    send_heartbeat()
+    assert not store.run(usage_resending.is_resend_pending)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing in the store or on its disk shows the restore")

@@ -216,6 +216,8 @@ class Writer:
     def _register_writer(self) -> None:
         """Only a log can close a dead writer and return its leases, so that exists before the store hears of it."""
         self._log.flush_entries()
+        if self._store.is_shared:
+            self._store.run(usage_resending.record_return)
         self._store.run(usage.add_live_batch, usage.Batch(self.writer_id, (), ()), self._node_name, 0, False)
         self.may_call = self._is_registered = True
         if self._store.is_shared:
@@ -274,6 +276,7 @@ class Writer:
             if self._sent_usage:
                 self._sent_usage.append_batch(SentBatch(self.writer_id, loss_sequence=sequence))
         if self._sent_usage:
+            self._store.run(usage_resending.record_return)
             self._resend_deadline = time.monotonic() + usage.MAX_RESEND_SECONDS
         self._has_batch_failed = False
 
