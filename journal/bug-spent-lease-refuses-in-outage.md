@@ -25,8 +25,8 @@ history differs in bytes that A could read: the workers already share their rate
 
 | History | Spent with leases | With shares |
 |---|---|---|
-| All workers stall | @A | @B |
-| All stall, the machine loses its power, and a new worker starts | @C | 199.50 |
+| All workers stall | 1.00 | 99.50 |
+| All stall, the machine loses its power, and a new worker starts | 101.00 | 199.50 |
 | Only one worker stalls | 99.75 | 148.75 |
 
 Sharing the spend through memory would repair the last row, but not the second. A stalled disk takes no write, so after a power loss the disk of a

@@ -82,6 +82,8 @@ def test_confirmed_revocation_reaches_a_worker_that_has_lost_the_store(publisher
     router.store.run(save_keys, [key])
     save_key_copy(open_floors(router.settings)[1].path.with_suffix(COPY_SUFFIX), [key])
     access = AccessControl(router.settings, b"token", lambda budgets: None)
+    access.set_teams({})
+    assert access.get_grant(key.digest, "caller").caller.user == "ann"
     router.store.run(change_keys, [key.key_id], [], {"is_revoked": True})
     assert not wait_for_nodes(router.store, "controls_revision", 60).silent_nodes
     with (
