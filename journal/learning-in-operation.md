@@ -156,4 +156,4 @@ plus *bonus*, which is often the usual choice. The table has a bonus for each re
 ## A cause of false reports
 
 - Routed rows whose centroid mixes topics count toward no change if their firm has deleted its first logs. If they are most of
-  the routed rows, all count, and can cause a false report.
+  the routed rows, they count toward a loss or a cost, but [not toward a gain](bug-mixed-centroids-report-false-gains.md).

@@ -445,3 +445,21 @@ def test_loss_is_reported_if_most_centroids_mix_topics(monkeypatch):
     loop.route_period(300)
     loop.publish_table()
     assert loop.list_changes() == [("first", "quality")]
+
+
+def test_small_logs_whose_centroids_mostly_mix_topics_report_a_loss_and_no_false_gain(monkeypatch):
+    monkeypatch.setattr("tests.support.closed_loop.TOPIC_COUNT", 13)
+    monkeypatch.setattr("tests.support.closed_loop.FIRM_COUNT", 24)
+    loop = ClosedLoop(expired_round_count=0, quality=0.35 + 0.5 * np.eye(4)[np.arange(13) % 3])
+    loop.route_period(90)
+    loop.publish_table()
+    loop.route_period(90)
+    loop.logs = [log[log.table_version > 0] for log in loop.logs]
+    loop.publish_table()
+    assert loop.table.header.is_sequential and loop.list_changes() == []
+    assert loop.measure_regret() < MAX_REGRET
+
+    loop.quality[:, 0] = 0.25
+    loop.route_period(90)
+    loop.publish_table()
+    assert loop.list_changes() == [("first", "quality")]

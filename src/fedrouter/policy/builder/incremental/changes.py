@@ -65,17 +65,28 @@ class ChangeAnalysis:
         self.table_steps = np.zeros_like(self.shifts[:, :, 0])
         self.improvement_factors = np.zeros((evidence.model_count, len(topics.scan.priors)))
 
+        def analyze_model(index: int, comparison: PeriodComparison, model: int) -> _ModelHistory:
+            candidates = np.flatnonzero(is_candidate[model])[-_MAX_CANDIDATE_COUNT:].tolist()
+            history = _ModelHistory(residuals, comparison, model, version)
+            if comparison.metric is COST:
+                self.table_steps[index, model] = history.record_price_change(previous_pool, candidates)
+            if is_sequential[model] and comparison.metric is QUALITY:
+                self.table_steps[index, model] = history.compare_with_table(candidates)
+            else:
+                history.compare_with_earlier_periods(candidates)
+            return history
+
         def analyze_metric(index: int, metric: Metric) -> list[ModelChange]:
             comparison, changes = residuals.compare_periods(metric, topics.region_topics), []
+            unmixed_comparison = None
+            if metric is QUALITY and residuals.is_overstated.any():
+                unmixed_comparison = residuals.compare_periods(metric, topics.region_topics, omits_overstated=True)
             for model in range(evidence.model_count):
-                candidates = np.flatnonzero(is_candidate[model])[-_MAX_CANDIDATE_COUNT:].tolist()
-                history = _ModelHistory(residuals, comparison, model, version)
-                if metric is COST:
-                    self.table_steps[index, model] = history.record_price_change(previous_pool, candidates)
-                if is_sequential[model] and metric is QUALITY:
-                    self.table_steps[index, model] = history.compare_with_table(candidates)
-                else:
-                    history.compare_with_earlier_periods(candidates)
+                history = analyze_model(index, comparison, model)
+                # Overstated cells can show a loss, but a gain must show without them.
+                gains = self.table_steps[index, model] - history.shifts[0]
+                if unmixed_comparison and gains @ topics.query_shares > 0:
+                    history = analyze_model(index, unmixed_comparison, model)
                 if metric is QUALITY:
                     self.improvement_factors[model] = history.increase_factors
                 self.shifts[index, model] = history.shifts

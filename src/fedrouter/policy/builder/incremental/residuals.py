@@ -69,16 +69,21 @@ class TableResiduals:
         # offsets of their routed cells refer to the earlier centers.
         # See journal/bug-merged-clusters-cause-false-changes.md.
         may_have_merged = is_sequential | ~np.isin(evidence.firms, evidence.firms[centroids[~evidence.cell_is_routed]])
+        # The routed cells of mixed centroids that are compared nevertheless. They overstate their models' quality.
+        self.is_overstated = np.zeros(len(models), bool)
         if may_have_merged.any():
             is_mixed = find_new_topics(arrays, evidence.centroids, estimates.regions, _MIN_UNMIXED_SHARE, executor)
             is_omitted = (may_have_merged & is_mixed)[centroids] & evidence.cell_is_routed
             counts = evidence.cell_counts * (self._is_predicted & evidence.cell_is_routed)
             if counts @ is_omitted <= _MAX_OMITTED_SHARE * counts.sum():
                 self._is_predicted &= ~is_omitted
+            self.is_overstated = is_omitted & self._is_predicted
 
-    def compare_periods(self, metric: Metric, region_labels: Array) -> PeriodComparison:
+    def compare_periods(self, metric: Metric, region_labels: Array, omits_overstated: bool = False) -> PeriodComparison:
         """Return the comparison whose topics are the `region_labels`."""
         rows = self.list_observations(metric, region_labels)
+        if omits_overstated:
+            rows = rows.select_rows(~self.is_overstated[self._is_predicted])
         if metric is not QUALITY:
             is_paid = rows.observed * _MAX_COST_RATIO > rows.predicted
             rows = rows.select_rows(is_paid & (rows.observed < _MAX_COST_RATIO * rows.predicted))
