@@ -2,24 +2,27 @@
 
 from collections import Counter
 
+import msgspec
 import numpy as np
 import pytest
 from scipy.special import logit
 
 import fedrouter
 from fedrouter import CalibrationPlanner, ModelSpec, RoutingTable
+from fedrouter.embedders.loading import DEFAULT_EMBEDDER
 from fedrouter.errors import InvalidInputError
-from fedrouter.formats.table import NO_EVIDENCE_MARGIN
+from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableData
 from fedrouter.numerics.linear_systems import invert_blockwise, multiply_matrices, sum_pairwise
 from tests.support.samples import change_table, create_table_data
 
 EMBEDDINGS = np.random.default_rng(0).normal(size=(400, 16))
 
 
-def create_planner(quality, models=tuple("abcd"), **changes):
+def create_planner(quality, models=tuple("abcd"), embedder=None, **changes):
     fields = {"quality_slopes": 0, "quality_curvatures": 0, "cost_slopes": 0, "quality_margins": 0, "costs": 0.001}
     fields |= {"quality_scores": logit(quality), "firm_covariance": 0.25 * np.eye(len(models))} | changes
-    table = RoutingTable(change_table(create_table_data(models=models, dimension=16), **fields))
+    data = change_table(create_table_data(models=models, dimension=16), **fields)
+    table = RoutingTable(TableData(msgspec.structs.replace(data.header, embedder=embedder), data.arrays))
     return fedrouter.CalibrationPlanner(table, embeddings=EMBEDDINGS)
 
 
@@ -41,6 +44,14 @@ def test_expensive_model_gets_fewer_grades_only_under_a_small_budget():
     planner = create_planner([0.7, 0.7, 0.8, 0.1], costs=[0.001, 0.001, 0.01, 0.001])
     ample_count, small_count = (planner.choose_models(60, budget_per_grade=value).count("c") for value in (1, 0.001))
     assert ample_count >= 15 and small_count <= ample_count / 2
+
+
+@pytest.mark.parametrize(("embedder", "expected_models"), [(DEFAULT_EMBEDDER, {"c", "d"}), (None, {"a", "b"})])
+def test_grades_go_to_the_models_that_the_limit_for_long_prompts_leaves(embedder, expected_models):
+    """A text request has a length, so it gets `c` or `d`. A vector without a length gets `a` or `b`."""
+    fields = {"input_token_costs": [1e-7, 1e-7, 5e-6, 5e-6], "typical_input_tokens": 40_000}
+    planner = create_planner([0.3, 0.3, 0.9, 0.9], embedder=embedder, **fields)
+    assert set(planner.choose_models(40)) == expected_models
 
 
 def test_model_without_evidence_is_not_planned():

@@ -162,6 +162,21 @@ def test_recommended_weight_allows_for_the_length_of_a_text_request_if_the_log_h
     assert outcome.expected_cost == pytest.approx(compute_cost(outcome.cost_weight), rel=0.001)
 
 
+@pytest.mark.parametrize("cost_weight", [10, 30])
+def test_comparison_scores_the_choices_of_a_node_behind_long_prompts(data, cost_weight):
+    table, input_tokens = add_input_costs(TABLE), np.resize([100, 30_000], len(data.rows))
+    rows = replace(data.rows, input_tokens=input_tokens)
+    data = replace(data, table=table, rows=rows, table_estimates=rows.compute_estimates(table))
+    names, queries = data.get_measured_models(None), rows.queries.astype(np.float32)
+    tried_models, free_models = (
+        RoutingTable(table).route_batch(queries, cost_weight, allowed_models=entry, input_tokens=input_tokens).models
+        for entry in (names, None)
+    )
+    assert np.mean(np.array(names)[data.choose_models(cost_weight, None)[0]] == tried_models) > 0.999
+    expected_share = free_models.count("untried") / len(rows)
+    assert compare_routers(data, cost_weight).untried_share == pytest.approx(expected_share, abs=0.001)
+
+
 def test_quality_floor_that_the_cheapest_models_meet_gives_a_moderate_cost_weight(data):
     def compute_cost(cost_weight):
         choices = choose_models(TABLE, data.table_estimates, cost_weight)
@@ -201,8 +216,12 @@ def test_both_routers_and_the_budget_use_the_rows_lengths(tmp_path):
     frame.to_parquet(path)
     data = hold_out_rows(open_log(path), table)
     is_long = data.rows.input_tokens > 100
-    for choices in data.choose_models(10, None)[:2]:
-        assert np.mean(choices[is_long] == 2) == 0 < np.mean(choices[~is_long] == 2)
+    shared_choices, own_choices, _ = data.choose_models(10, None)
+    assert np.mean(own_choices[is_long] == 2) == 0 < np.mean(own_choices[~is_long] == 2)
+    options = {"allowed_models": data.get_measured_models(None), "input_tokens": data.rows.input_tokens}
+    node_models = RoutingTable(table).route_batch(data.rows.queries.astype(np.float32), 10, **options).models
+    assert [MODELS[index] for index in data.models[shared_choices]] == node_models
+    assert np.mean(shared_choices[is_long] == 2) < np.mean(shared_choices[~is_long] == 2)
     # Half of the rows cost at least 40,000 tokens at 1 USD per million.
     with pytest.raises(InvalidInputError, match="no cost_weight meets"):
         recommend_cost_weight(table, data.rows, 0.019, None)

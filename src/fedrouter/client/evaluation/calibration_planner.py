@@ -5,9 +5,11 @@ from collections.abc import Collection, Sequence
 import numpy as np
 from numpy.typing import ArrayLike
 
+from fedrouter.client.evaluation.sampling import compute_length_limits
 from fedrouter.errors import InvalidInputError, check_type
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN
 from fedrouter.numerics.arrays import Array
+from fedrouter.policy.decision import NO_QUALITY_LOSS_LIMIT
 from fedrouter.policy.table.blend import Blend, RowDetails, apply_costs
 from fedrouter.policy.table.blend.posterior import (
     CRITICAL_SCORE,
@@ -17,7 +19,13 @@ from fedrouter.policy.table.blend.posterior import (
     fit_posterior,
     shift_quality,
 )
-from fedrouter.policy.table.blend.traffic import Traffic, compute_grade_values, estimate_sample
+from fedrouter.policy.table.blend.traffic import (
+    Traffic,
+    compute_grade_values,
+    estimate_sample,
+    list_cost_weights,
+    select_sample,
+)
 from fedrouter.policy.table.blend.uncertainty import TRUSTED_ROW_COUNT
 from fedrouter.policy.table.reference import compute_estimates
 from fedrouter.policy.table.routing_table import RoutingTable
@@ -54,6 +62,7 @@ class CalibrationPlanner:
         if not len(queries):
             raise InvalidInputError("the planner has no query, expected a blend with rows or embeddings")
         prior, self._estimates = compute_prior(data), estimate_sample(data, queries, details)
+        self._input_tokens = details.input_tokens[select_sample(len(queries))]
         added_variances = np.maximum(_MIN_PRIOR_VARIANCE - prior.covariance.diagonal(), 0)
         self._prior = prior._replace(covariance=prior.covariance + np.diag(added_variances))
         has_evidence = data.arrays.quality_margins[-1] < NO_EVIDENCE_MARGIN
@@ -78,7 +87,7 @@ class CalibrationPlanner:
         margins = estimates.margins * (TRUSTED_ROW_COUNT / (2 * TRUSTED_ROW_COUNT + posterior.row_counts))
         quality = shift_quality(estimates.quality.astype(np.float64), posterior.means).astype(np.float32)
         estimates = estimates._replace(quality=quality, margins=margins.astype(np.float32))
-        traffic = Traffic.from_estimates(estimates, self._cost_weight)
+        traffic = self._apply_length_limits(Traffic.from_estimates(estimates, self._cost_weight), is_allowed)
         # Once the best model is clear, all values are tails of a density, in which a hopeless model can lead.
         if (is_contender := is_allowed & _find_contenders(posterior, traffic)).any():
             is_allowed = is_contender
@@ -111,6 +120,20 @@ class CalibrationPlanner:
             predicted = compute_estimates(self._table.data, queries[rows], models=columns[rows]).quality[:, 0]
             parts.append(Grades(columns[rows], predicted.astype(float), scores[rows], np.full(len(rows), is_routed)))
         self._grades = Grades(*map(np.concatenate, zip(*parts, strict=True)))
+
+    def _apply_length_limits(self, traffic: Traffic, is_allowed: Array) -> Traffic:
+        """Cap each model's saving against the best one for the bare question, so that it wins only within the limit."""
+        weights, lower_quality = list_cost_weights(self._cost_weight), traffic.bounds + traffic.costs
+        limits = np.array([compute_length_limits(self._table.data, self._input_tokens, entry) for entry in weights])
+        output_costs = weights[:, None, None] * self._estimates.output_cost
+        best_models = np.where(is_allowed, lower_quality - output_costs, -np.inf).argmax(axis=2, keepdims=True)
+        best_costs, best_output_costs = (
+            np.take_along_axis(values, best_models, axis=2) for values in (traffic.costs, output_costs)
+        )
+        # A model that saves more than the limit on its answer alone becomes the best one for the bare question.
+        min_costs = best_costs - np.maximum(limits[..., None], best_output_costs - output_costs)
+        added_costs = np.maximum(min_costs - traffic.costs, 0) * (limits[..., None] < NO_QUALITY_LOSS_LIMIT)
+        return traffic._replace(costs=traffic.costs + added_costs, bounds=traffic.bounds - added_costs)
 
     def _convert_embeddings(self, embeddings: ArrayLike) -> Array:
         rows = self._table.convert_embeddings(embeddings, axis_count=2)

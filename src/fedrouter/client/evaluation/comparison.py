@@ -22,7 +22,7 @@ from fedrouter.client.log_source import LogBatch, LogSource
 from fedrouter.errors import InvalidLogError, NoEligibleModelError
 from fedrouter.formats.table import TableData
 from fedrouter.numerics.clustering import assign_clusters, fit_clusters
-from fedrouter.policy.table.reference import Estimates, choose_models
+from fedrouter.policy.table.reference import Estimates
 from fedrouter.policy.table.routing_table import check_parameters
 
 ROUTER_NAMES = ("shared_table", "own_router", "best_single_model")
@@ -82,7 +82,7 @@ class HeldOutData:
         is_allowed = [self.table.header.models[index].name in names for index in self.models]
         utility = np.where(is_allowed, self.own_estimates[0] - cost_weight * self.own_estimates[1], -np.inf)
         shared_choices = np.searchsorted(
-            self.models, choose_models(self.table, self.table_estimates, cost_weight, names)
+            self.models, self.rows.choose_models(self.table, self.table_estimates, cost_weight, names)
         )
         return [shared_choices, utility.argmax(axis=1), np.full(len(utility), utility.mean(axis=0).argmax())]
 
@@ -151,10 +151,11 @@ def hold_out_rows(source: LogSource, table: TableData) -> HeldOutData:
     training_shares = compute_cluster_shares(statistics.counts[clusters])
     # The held-out rows may have been routed by this table, or otherwise unlike the training rows.
     names = [table.header.models[index].name for index in models]
+    frontier_choices = (held_out.choose_models(table, estimates, weight, names) for weight in FRONTIER_COST_WEIGHTS)
     model_features = [
         np.log(training_shares),
         np.log(compute_cluster_shares(_count_other_half(held_out, clusters, logged_models, statistics.counts.shape))),
-        *(choose_models(table, estimates, weight, names)[:, None] == models for weight in FRONTIER_COST_WEIGHTS),
+        *(entry[:, None] == models for entry in frontier_choices),
     ]
     estimator = OutcomeEstimator(
         np.unique(held_out.keys, return_inverse=True)[1],
@@ -222,7 +223,7 @@ def compare_routers(
 ) -> EvaluationReport:
     check_parameters(cost_weight, 0, 0)
     table, estimates, names = data.table, data.table_estimates, data.get_measured_models(allowed_models)
-    free_choices = choose_models(table, estimates, cost_weight, allowed_models)
+    free_choices = data.rows.choose_models(table, estimates, cost_weight, allowed_models)
     shared_choices, _, single_choices = (data.models[choices] for choices in data.choose_models(cost_weight, names))
     utility, rows = estimates.quality - cost_weight * estimates.cost, np.arange(len(data.rows))
     return EvaluationReport(

@@ -12,8 +12,6 @@ from fedrouter.errors import InvalidInputError, NoEligibleModelError
 from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableData
 from fedrouter.numerics.arrays import Array
-from fedrouter.policy.decision import NO_QUALITY_LOSS_LIMIT, apply_defaults
-from fedrouter.policy.table.reference import choose_models
 
 _MAX_ROW_COUNT = 20_000
 # Every value with two significant digits, so that the printed value is the one that was checked.
@@ -54,13 +52,10 @@ def recommend_cost_weight(
         rows = _apply_own_prices(table, rows, own_prices)
     is_used = is_known & _find_current_rows(table, "cost", rows)
     cost_factor = _estimate_cost_factor(table, rows.select(is_used), estimates.cost[logged][is_used])
-    # A text request always has a length, also if the log does not record it.
-    has_length = (rows.input_tokens > 0) | (table.header.embedder is not None)
 
     def predict_outcome(index: int) -> Recommendation:
-        weight, _, max_loss = apply_defaults(_COST_WEIGHTS[index], None)
-        max_losses = np.where(has_length, max_loss, NO_QUALITY_LOSS_LIMIT)
-        choices = indices, choose_models(table, estimates, weight, allowed_models, max_length_loss=max_losses)
+        weight = _COST_WEIGHTS[index]
+        choices = indices, rows.choose_models(table, estimates, weight, allowed_models)
         quality = min(float(estimates.quality[choices].mean()) + quality_offset, 1.0)
         return Recommendation(weight, quality, float(estimates.cost[choices].mean()) * cost_factor)
 

@@ -1,6 +1,6 @@
 """Samples of a log's queries, in bounded memory."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -19,7 +19,8 @@ from fedrouter.errors import InvalidLogError
 from fedrouter.formats.federation import EmbeddingSpace, ModelSpec
 from fedrouter.formats.table import TableData
 from fedrouter.formats.tasks import find_task_numbers
-from fedrouter.policy.table.reference import Estimates, compute_estimates, quantize_embeddings
+from fedrouter.policy.decision import NO_QUALITY_LOSS_LIMIT, apply_defaults
+from fedrouter.policy.table.reference import Estimates, choose_models, compute_estimates, quantize_embeddings
 
 _CHUNK_ROW_COUNT = 512
 
@@ -62,6 +63,20 @@ class Rows:
             for chunk in chunks
         )
         return Estimates(*map(np.concatenate, zip(*parts, strict=True)))
+
+    def choose_models(
+        self, table: TableData, estimates: Estimates, cost_weight: float, allowed_models: Collection[str] | None
+    ) -> NDArray[np.int64]:
+        """Return the choices [n] of a node for requests that state `cost_weight` and no `max_quality_loss`."""
+        max_losses = compute_length_limits(table, self.input_tokens, cost_weight)
+        return choose_models(table, estimates, cost_weight, allowed_models, max_length_loss=max_losses)
+
+
+def compute_length_limits(table: TableData, input_tokens: NDArray[Any], cost_weight: float) -> NDArray[np.float64]:
+    """Return each row's default `max_length_loss` [n]. `input_tokens` [n] are 0 if unknown."""
+    # A text request always has a length, also if the log does not record it.
+    has_length = (input_tokens > 0) | (table.header.embedder is not None)
+    return np.where(has_length, apply_defaults(cost_weight, None)[2], NO_QUALITY_LOSS_LIMIT)
 
 
 def _concatenate_rows(parts: Sequence[Rows]) -> Rows:

@@ -31,7 +31,7 @@ class Traffic(NamedTuple):
 
     @classmethod
     def from_estimates(cls, estimates: Estimates, cost_weight: float | None) -> "Traffic":
-        weights = np.array(_TYPICAL_COST_WEIGHTS if cost_weight is None else [cost_weight], np.float64)
+        weights = list_cost_weights(cost_weight)
         quality, costs = estimates.quality.astype(np.float64), weights[:, None, None] * estimates.cost
         return cls(quality, costs, quality - estimates.margins - costs, quality * (1 - quality))
 
@@ -48,8 +48,16 @@ class Traffic(NamedTuple):
         return posterior.dispersion / np.maximum(sum_pairwise(self.slopes.T) / len(self.slopes), MIN_SLOPE)
 
 
+def list_cost_weights(cost_weight: float | None) -> Floats:
+    return np.array(_TYPICAL_COST_WEIGHTS if cost_weight is None else [cost_weight], np.float64)
+
+
+def select_sample(query_count: int) -> slice:
+    return slice(None, None, query_count // _QUERY_COUNT + 1)
+
+
 def estimate_sample(table: TableData, queries: Array, details: RowDetails) -> Estimates:
-    rows = slice(None, None, len(queries) // _QUERY_COUNT + 1)
+    rows = select_sample(len(queries))
     task_numbers = find_task_numbers(details.task_hashes[rows], table.header.tasks)
     return compute_estimates(table, queries[rows], details.input_tokens[rows], task_numbers=task_numbers)
 
