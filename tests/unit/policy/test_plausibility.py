@@ -81,10 +81,23 @@ def test_changes_that_small_rounds_show_one_by_one_are_held_unless_the_first_was
     assert find_hold_reason(*tables[-2:], loop.summaries, approved_version=tables[1].header.version) is None
 
 
-@pytest.mark.parametrize(("steps", "is_held"), [([-0.3, 0, 0, 0], False), (-0.3, True)])
-def test_routed_period(loop, steps, is_held):
+def is_shifted_period_held(loop, steps, row_count=600):
     loop.run_rounds(1)
     previous = loop.table.data
     loop.quality = np.maximum(loop.quality + steps, 0)
-    loop.run_rounds(1)
-    assert bool(find_hold_reason(previous, loop.table.data, loop.summaries)) == is_held
+    loop.route_period(row_count)
+    loop.publish_table()
+    return bool(find_hold_reason(previous, loop.table.data, loop.summaries))
+
+
+@pytest.mark.parametrize(
+    ("steps", "is_held"), [([-0.3, 0, 0, 0], False), (-0.3, True), ([0.06, 0, 0, 0], False), (0.06, True)]
+)
+def test_routed_period(loop, steps, is_held):
+    assert is_shifted_period_held(loop, steps) == is_held
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the round reports the change of only one model")
+@pytest.mark.parametrize(("step", "row_count"), [(-0.1, 200), (-0.5, 10)])
+def test_round_is_held_if_a_shared_judge_shifts_all_models_in_few_grades(loop, step, row_count):
+    assert is_shifted_period_held(loop, step, row_count)

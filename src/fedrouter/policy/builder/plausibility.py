@@ -38,12 +38,17 @@ def find_hold_reason(
     old, new = (compute_center_estimates(data, centroids) for data in (previous, table))
     counts *= (old.margins < NO_EVIDENCE_MARGIN) & ~find_new_topics(previous.arrays, centroids, old.regions)[:, None]
     old_quality, names = old.quality.copy(), [model.name for model in table.header.models]
+    # A reported change has passed a test on all topics together, so it counts below the limit for a single estimate.
+    reported_sizes = np.zeros(len(names))
     for change in changes:
+        reported_sizes[names.index(change.model)] += change.size
         if change.detected_version != table.header.version:
             old_quality[:, names.index(change.model)] -= change.size
     old = old._replace(quality=old_quality.clip(0, 1))
     steps, limits = new.quality - old.quality, MIN_QUALITY_STEP + 2 * previous.arrays.quality_deviations[old.regions]
     is_inverted = np.abs(steps) > np.maximum(limits, 2 * np.abs(new.quality - (1 - old.quality)))
+    is_reported = (np.abs(reported_sizes) > MIN_QUALITY_STEP) & (steps * reported_sizes > 0)
+    limits = np.where(is_reported, 0, limits)
     is_cost_known = (old.cost > 0) & (new.cost > 0)
     # The first two need a common cause as soon as two models show them.
     for description, is_changed, explained_count in (
