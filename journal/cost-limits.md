@@ -15,7 +15,7 @@ The other open cases are determined, and only our estimators miss them: half pri
 An independent tester (a model), who did not write the arguments, **agrees with all three, for logs of dollars alone.** Passing tests of the side taken replace the expected failures.
 
 - **A discount on one model.** The logs are equal row by row, and a firm without the discount needs two different costs. The side taken is the lower cost, so it is not safe for that firm. But the second history is that of every ordinary model, so no higher cost can be assumed.
-  The argument does not cover logs with `input_tokens` alone, in which the slope of dollars on tokens shows the price. That case stays a known issue.
+  The argument does not cover logs with `input_tokens` alone, in which the slope of dollars on tokens shows the price. The builder now [uses that slope](bug-discount-passes-for-short-answers.md).
 - **One stated discount.** Halved prices and doubled tokens give the same dollars in each row. The higher cost is the safe side.
 - **Long prompts.** The test's models all have an output price of four times the input price, so tenfold prompts and a factor of 6.4 on both give the same mean dollars, and lengths exist that match each row.
   Unlike ratios of prices would be evidence but no proof, since each model's answers can differ too. No side is safe everywhere. The test checks that the tried models are right, that the untried one lies between the two histories' costs, and that `input_tokens` settles it.

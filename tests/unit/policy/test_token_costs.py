@@ -65,6 +65,25 @@ def test_discounts_do_not_lower_the_shared_cost(token_firm_count):
     assert costs == pytest.approx(LIST_COSTS, rel=0.05)
 
 
+@pytest.mark.parametrize(
+    ("paid_share", "answer_factor"),
+    [
+        (0.5, 1),
+        (1, 0.4),
+        pytest.param(0.8, 1, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="within the noise")),
+    ],
+)
+def test_input_tokens_tell_a_discount_of_all_sources_from_shorter_answers(paid_share, answer_factor):
+    """Five of 12 firms have tried `b`, and no log has `output_tokens`."""
+    length_factors = 3 * np.array([1, answer_factor, 1, 1])
+    options = {"factors": [1, paid_share, 1, 1], "length_factors": length_factors, "row_count": 4000}
+    logs = (create_log(seed, models=NAMES if seed < 5 else ("a", "c", "d"), **options) for seed in range(12))
+    table = build_from_logs(log.replace_columns(output_tokens=-1) for log in logs)
+    expected_costs = (3000 * LIST_PRICES[:, 0] + 500 * length_factors * LIST_PRICES[:, 2]) / 1e6
+    assert get_costs(table) == pytest.approx(expected_costs, rel=0.1)
+    assert table.header.provisional_models == ("b",) * (paid_share < 1)
+
+
 def test_two_firms_with_tokens_do_not_displace_the_dollars_of_the_others():
     logs = [create_log(seed).replace_columns(output_tokens=-1) for seed in range(8)]
     table = build_from_logs([*logs, *(create_log(seed, length_factors=0.05) for seed in (8, 9))])

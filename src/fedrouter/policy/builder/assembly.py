@@ -59,7 +59,7 @@ def assemble_arrays(
     curvatures = fit_curvatures(quality, executor)
     (scores, variances), (log_costs, _) = (future.result() for future in tree_averages)
     fitted_costs = np.exp(np.minimum(log_costs, 20)) * cost.sources.precisions.any(axis=0)
-    discounts = estimate_common_discounts(screening, cost.sources)
+    discounts = estimate_common_discounts(screening, cost.sources, input_costs.answer_discounts)
     costs, is_price_missing = complete_costs(fitted_costs, design, input_costs.list_prices, discounts)
     grader_counts, payer_counts = (fit.get_included_sources().count_sources() for fit in regressions)
     mean_costs = weights @ (costs + np.outer(input_costs.typical_tokens, input_costs.token_costs))

@@ -215,10 +215,11 @@ def _find_cost_errors(cost: FittedLevels, fit: Mixture | None, priors: list[Leve
     return -common, (common - deviations - 1e-9).filled(0) * is_faulty
 
 
-def estimate_common_discounts(screening: Screening, sources: SourceMeans) -> Floats:
+def estimate_common_discounts(screening: Screening, sources: SourceMeans, answer_discounts: Floats) -> Floats:
     """Return the log ratio [M] of the discount that most sources of a model have on another model, or 0.
 
     It is also 0 if one source is known to pay in full: it has no discount, not even where other firms have one.
+    It is at least `answer_discounts` [M], which the model's own bills show, if its sources agree on a price.
     """
     discounts = np.where(screening.source_cost_errors < -MIN_DISCOUNT, -screening.source_cost_errors, 0)
     is_source = sources.precisions > 0
@@ -227,7 +228,7 @@ def estimate_common_discounts(screening: Screening, sources: SourceMeans) -> Flo
     # If the sources disagree on a price, screening has already chosen the full one.
     has_full_price = is_source[is_full_payer].any(axis=0) | discounts.any(axis=0)
     values = np.ma.masked_array(discounts.max(axis=1, keepdims=True) * is_source, ~is_source | has_full_price)
-    return compute_medians(values)
+    return np.maximum(compute_medians(values), answer_discounts * ~discounts.any(axis=0))
 
 
 def _find_errors(

@@ -15,6 +15,7 @@ from fedrouter.policy.builder.evidence import Evidence
 from fedrouter.policy.builder.model.design import MIN_COST, Design
 from fedrouter.policy.builder.model.shrinkage import Floats
 from fedrouter.policy.builder.screening import MAX_FAULTY_FIRM_COUNT, MIN_SCREENED_FIRM_COUNT, compute_medians
+from fedrouter.policy.builder.screening.price_slopes import compute_source_moments, estimate_answer_discounts
 from fedrouter.policy.derivation import was_free
 from fedrouter.policy.table.pricing import DEFAULT_INPUT_SHARE, MAX_INPUT_SHARE, get_cache_savings
 
@@ -52,6 +53,7 @@ class InputCosts(NamedTuple):
     cached_shares: Floats  # [K]
     net_costs: NDArray[np.float32]  # [C]; each cell's mean cost without the part that `token_costs` cover.
     list_prices: ListPrices
+    answer_discounts: Floats  # [M]; the log ratio of the full `net_costs` to those that the median source pays.
 
 
 def separate_input_costs(
@@ -67,7 +69,7 @@ def separate_input_costs(
     list_prices = ListPrices(cut_factors * compute_list_prices(pool, token_costs), is_unpriced, has_token_costs)
     if not has_lengths:
         zeros = np.zeros(design.region_count)
-        return InputCosts(token_costs, zeros, zeros, design.costs, list_prices)
+        return InputCosts(token_costs, zeros, zeros, design.costs, list_prices, np.zeros(len(pool)))
     cached_shares = _estimate_cached_shares(
         design, evidence, counts * _compute_length_ratios(design, tokens, counts)[1]
     )
@@ -77,6 +79,7 @@ def separate_input_costs(
     dollar_counts = counts * ~has_token_costs[design.models]
     prompt_costs = token_costs[design.models] * paid_tokens
     token_costs *= _estimate_paid_shares(design, pool, prompt_costs * (dollar_counts > 0), cut_factors < 1)
+    discounts = estimate_answer_discounts(design, prompt_costs * (dollar_counts > 0)) * (cut_factors == 1)
     is_unlisted = np.array([model.input_price is None for model in pool])
     if (unlisted_counts := dollar_counts * is_unlisted[design.models] * (design.costs * tokens > 0)).any():
         token_costs += _estimate_input_prices(design, np.flatnonzero(unlisted_counts))
@@ -95,7 +98,7 @@ def separate_input_costs(
         net_costs -= open_tokens * token_costs[design.models]
         tokens = tokens + open_tokens / (1 - cached_shares[design.centroid_regions[design.centroids]] * savings + 1e-9)
     typical_tokens = _estimate_typical_tokens(design, tokens, design.counts * (is_counted | is_open))
-    return InputCosts(token_costs, typical_tokens, cached_shares, net_costs.astype(np.float32), list_prices)
+    return InputCosts(token_costs, typical_tokens, cached_shares, net_costs.astype(np.float32), list_prices, discounts)
 
 
 def _limit_source_lengths(design: Design, tokens: Floats, counts: Floats) -> Floats:
@@ -164,23 +167,10 @@ def _estimate_prompt_shares(
 
 def _estimate_input_prices(design: Design, cells: NDArray[np.intp]) -> Floats:
     """Return the median source's slope [M] of cost on input tokens in `cells`, or 0 where the sources leave it open."""
-    values, counts = np.array([design.input_tokens[cells], design.costs[cells]], np.float64), design.counts[cells]
-    sources, shape = design.firm_models[cells], (design.firm_count, design.model_count)
-    max_prices = np.full(shape, np.inf)
-    np.minimum.at(max_prices.ravel(), sources, values[1] / values[0])
-    # Topics and firms differ in their answers too, so only the lengths within both show the price.
-    regions = (
-        design.centroid_regions[design.centroids[cells]].astype(np.intp) * design.model_count + design.models[cells]
-    )
-    for labels in (regions, sources) * 3:
-        means = (
-            np.array([np.bincount(labels, counts * row)[labels] for row in values])
-            / np.bincount(labels, counts)[labels]
-        )
-        values -= means
-    squares, products = (
-        np.bincount(sources, counts * values[0] * row, max_prices.size).reshape(shape) for row in values
-    )
+    max_prices = np.full((design.firm_count, design.model_count), np.inf)
+    ratios = design.costs[cells] / design.input_tokens[cells].astype(np.float64)
+    np.minimum.at(max_prices.ravel(), design.firm_models[cells], ratios)
+    squares, products, _ = compute_source_moments(design, cells, design.input_tokens)
     slopes = np.ma.masked_array(products / np.maximum(squares, 1), squares <= 1)
     prices, source_counts = compute_medians(slopes), slopes.count(axis=0)
     max_prices = compute_medians(np.ma.masked_array(max_prices, slopes.mask))

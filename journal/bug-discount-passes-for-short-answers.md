@@ -1,0 +1,26 @@
+# A discount of all sources passed for shorter answers
+
+**Found by** a review of [the cost limits](cost-limits.md). **Fixed for large discounts.**
+
+**How it showed.** Five of 12 firms tried a model, paid half for it, and logged `input_tokens` without `output_tokens`. The other firms expected half of its cost, and the model was not provisional.
+
+**Cause.** The builder subtracts the prompt at its list price, and saw a discount only if a fifth of the cells then had a negative rest. With long answers, none has.
+
+**Fix.** Within a source and a region, the slope of dollars on the prompts' list cost is the paid share. If the median source's slope is significantly below 0.85 of the other models', the answer's cost is restated.
+That takes the path of other common discounts: it only raises a cost, at most to what the list prices imply, only for a model that under half of the firms have tried, and it makes the model provisional.
+Dividing by the slope without that bound was rejected unbuilt, because an unstated cache on one model would raise its cost far above the list price.
+
+Expected over true cost, with 4,000 rows per firm and answers of 1,000 tokens. Seeds 301 to 305 were not used for the constants.
+
+| Paid share | Before | After |
+|---|---|---|
+| 0.5 | 1.00, because the rests are negative | 1.00 |
+| 0.7 | 0.70 | 0.96 to 1.00 in four seeds, and 0.70 in one |
+| 0.8 | 0.80 | 0.80 |
+| 1, with answers of 400 tokens | 1.00 | 1.00 |
+
+**Open.** The slope's error is 0.02 to 0.06 here, and shorter answers to longer prompts move it too. So a discount of 20%, or a larger one in small logs, still passes.
+
+**Cost.** The ten families log no tokens, so their tables are unchanged.
+
+**Test.** `test_input_tokens_tell_a_discount_of_all_sources_from_shorter_answers`, whose case of 0.8 is expected to fail.
