@@ -49,12 +49,29 @@ In the privacy benchmark, templates of one or two firms are decoded no better th
 | 0.9 or 0.85 instead of 0.8 | The test's worlds are over 5% worse |
 | Regions of the firm's own in the blend | Not built. In `nonlinear`, the remaining loss is 1.5 for the median firm, whose centroids did not move, so a specialist's blend cannot recover it |
 
-**What remains.** The test's worlds meet the aim of 5%, and three of the ten families at 100 firms are still 6% to 10% worse than without the rule. They also have subjects that really are private. We did not find how those raise the other firms' regret.
+**What remains.** The test's worlds meet the aim of 5%, and three of the ten families at 100 firms are still 6% to 10% worse than without the rule. They also have subjects that really are private.
 
 **Cost.** A faint template that a specialist uses only with a shared subject can return with it. Beside a subject of norm 0.6, a template on all of its centroids stays at a norm of 0.2, where it was removed before, and is removed at 0.3.
 One on half of them is removed from 0.4 on, as before. Below that, up to 88% of it stays instead of half.
 
 **Tests.** `test_removing_private_directions_raises_regret_by_at_most_5_percent`, `test_subject_of_a_specialist_is_kept_if_two_other_firms_have_it`, and the three tests of templates beside a subject or by chance in `test_private_directions.py`.
 
-**No test of what remains.** Small worlds do not show it reliably. With 30 firms and 64 dimensions, the ratio of the regrets was 0.84 to 1.07 in the three families (seeds 301 to 312).
-With 100 firms, `scale=0.1` and 64 dimensions, it was 1.00 in `nonlinear` (seeds 301 to 304), at 9 CPU s for each world.
+## A second attempt
+
+Small worlds do not show what remains: with 30 firms, the ratio of the regrets was 0.84 to 1.07. These runs have 100 firms, and 1,000 queries of each. Cells are the regret x 1,000.
+
+| World | No rule | Rule | Without centroids that moved by 0.6 of their offset | Query spread without the moved firms |
+|---|---|---|---|---|
+| `nonlinear`, seed 1 | 18.60 | 18.98 | 18.72 | 18.99 |
+| `anisotropic`, seed 1 | 12.80 | 12.51 | 12.90 | |
+| `confounded`, seed 1 | 7.15 | 7.70 | 7.23 | |
+| `nonlinear`, seed 301 | 15.16 | 16.93 | 16.93 | 16.93 |
+| `nonlinear`, seeds 302 to 305 | 17.77 | 17.92 | | 17.89 |
+
+The loss in `confounded` is the clustering's noise: with three other values of the builder's `seed`, the rule gave 7.16 to 7.21, against 7.19 to 7.29 without it.
+
+The loss in `nonlinear` on seed 301 stays with all four values, at 9% to 15%. Without the rule, that table has three or four curvatures, at a significance of 5.3 where 5 is required. With it, the moved centroids make the estimate of the queries' spread fail its check (0.85 against 0.9), so no curvature is tested.
+Leaving their firms out of that estimate passes the check (0.91), but regret stays, also with a required significance of 3.1. I did not find why.
+Neither variant is used. `benchmarks/alternatives/moved_centroids.py` runs the first.
+
+**Test of what remains.** `test_removing_private_directions_raises_the_regret_of_100_firms_by_at_most_5_percent`, an expected failure on that world.

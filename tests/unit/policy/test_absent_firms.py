@@ -41,6 +41,12 @@ def test_topic_leaves_with_its_summaries_and_returns_with_them(cooperative, summ
     assert build_table(summaries, MODELS, table).route(cooperative.centers[0]).model == "cheap"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an expired upload may hold erased rows")
+def test_absent_firms_keep_their_best_model_after_their_uploads_have_expired(cooperative, summaries):
+    table = build_table(summaries[:37], MODELS, build_table(summaries, MODELS))
+    assert table.route(cooperative.centers[0]).model == cooperative.best_models[0]
+
+
 def test_new_evidence_of_most_firms_outweighs_reused_summaries(cooperative):
     old_summaries = cooperative.create_summaries(10)
     cooperative.quality[1] = [0.9, 0.3, 0.3]

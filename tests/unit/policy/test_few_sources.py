@@ -70,6 +70,14 @@ def test_two_firms_of_100_cannot_promote_a_model(cooperative, source_count, bad_
         assert [model.is_provisional for model in describe_table(table.data).models] == [False, True, False]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the uploads equal those of a good model")
+@pytest.mark.parametrize(("firm_count", "source_count", "bad_count"), [(100, 3, 3), (100, 5, 3), (20, 1, 1)])
+def test_three_false_firms_or_a_sole_source_cannot_promote_a_model(cooperative, firm_count, source_count, bad_count):
+    summaries = create_summaries(cooperative, source_count, firm_count)
+    summaries[:bad_count] = [change_model(summary, quality_shift=0.3) for summary in summaries[:bad_count]]
+    assert build_with_flags(summaries)[0].route_batch(cooperative.centers).models == cooperative.best_models
+
+
 def test_fit_converges_from_a_start_that_false_sources_have_moved_far_off(cooperative):
     summaries = create_summaries(cooperative, 5)
     for index in range(2):

@@ -80,6 +80,13 @@ def test_change_in_two_topics_moves_only_their_traffic_and_is_remembered(loop):
     assert loop.table.header.model_changes[0].query_share == pytest.approx(0.25, abs=0.03)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="exploration gives the model few rows in those topics")
+def test_model_that_improves_in_two_topics_has_80_percent_of_them_after_two_rounds(loop):
+    loop.quality[:2, 2] += 0.2
+    loop.run_rounds(2)
+    assert loop.measure_share("unused", [0, 1]) > 0.8
+
+
 def test_changes_are_found_again_without_the_previous_table(loop):
     for change in (0.25, -0.5):
         loop.quality[:, 0] += change
