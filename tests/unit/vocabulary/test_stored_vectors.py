@@ -11,12 +11,16 @@ import fedrouter
 from fedrouter.cli.client_copies import wait_for_clients
 from fedrouter.cli.client_delivery import ErasureSender
 from fedrouter.client.erasure.erase import erase_rows
+from fedrouter.client.erasure.log_location import load_log_locations
 from fedrouter.client.grade_copy import register_directory
 from fedrouter.client.ledger.state import WithholdReason
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.logs import open_log
+from fedrouter.client.upload.pass_inputs import get_record_directory
+from fedrouter.client.upload.release_records import find_record_directory
 from fedrouter.embedders.cache import FILE_NAME
 from fedrouter.embedders.text_digest import compute_text_digests, find_erased_texts
+from fedrouter.errors import FedRouterError
 from fedrouter.firm_store.core import FirmStore
 from fedrouter.firm_store.erasures import load_erasures, save_erasures
 from fedrouter.formats.erasure_log import ErasedSet, create_erasure_entry
@@ -161,6 +165,27 @@ def test_erasure_succeeds_with_a_warning_if_it_cannot_find_the_log(tmp_path, cap
     (tmp_path / missing_name).unlink()
     assert erase_rows(tmp_path / "state", {"client": ["Acme"]}).query_count == 5
     assert "the log cannot be read" in caplog.text
+
+
+@pytest.mark.parametrize("mistake", ["other_log", "no_log_config", "moved_log"])
+def test_erasure_reads_the_log_although_the_latest_run_has_failed(tmp_path, mistake):
+    rows = [row | {"owner": "Acme" if index >= 595 else "Beta"} for index, row in enumerate(create_legal_rows(600, 0))]
+    options = {"firm_id": "f", "models": ["a"], "embedder": "default", "state_directory": tmp_path / "state"}
+    log, config = tmp_path / "logs/log.jsonl", write_config(tmp_path, 'columns.client = "owner"')
+    fedrouter.summarize_log(write_json_lines(log, rows[:590]), log_config=config, **options)
+    write_json_lines(log, rows)
+    if mistake == "moved_log":
+        log = log.parent.rename(tmp_path / "moved") / log.name
+    run_log = write_json_lines(tmp_path / "other/log.jsonl", rows[:5]) if mistake == "other_log" else log
+    run_config = None if mistake == "no_log_config" else config
+    with pytest.raises(FedRouterError, match="firm"):
+        fedrouter.summarize_log(run_log, log_config=run_config, **options | {"firm_id": "other"})
+    erase_rows(tmp_path / "state", {"client": ["Acme"]})
+    erased_set = (store := LedgerStore(tmp_path / "state")).load_erased_set()
+    assert find_erased_texts(erased_set, [row["query"] for row in rows]).tolist() == [False] * 595 + [True] * 5
+    assert find_record_directory(store) == get_record_directory(log)
+    fedrouter.summarize_log(log, log_config=config, **options)
+    assert [location.paths for location in load_log_locations(store)] == [[str(log)]]
 
 
 def test_judge_knows_the_text_of_an_erased_unread_row_before_the_next_upload(tmp_path):

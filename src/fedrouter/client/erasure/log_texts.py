@@ -2,12 +2,13 @@
 
 import logging
 from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
 
 import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from fedrouter.client.erasure.log_location import load_log_location
+from fedrouter.client.erasure.log_location import LogLocation, load_log_locations
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.logs.columns import FieldRequest, RawBatch
 from fedrouter.client.logs.config import LogConfig, load_log_config
@@ -27,6 +28,15 @@ from fedrouter.formats.packed_sets import DigestSet, merge_digests
 from fedrouter.numerics.arrays import Array
 
 _logger = logging.getLogger(__name__)
+
+_UNREADABLE_LOG_WARNING = (
+    "the log cannot be read, so a repeat of an erased text that no upload has read is not yet recognized; "
+    "keep the erased rows in the log until the next upload"
+)
+_UNEMBEDDED_TEXT_WARNING = (
+    "the erased texts of the log cannot be embedded, so an unlabeled request that gave only the vector of one "
+    "may be missed; keep the erased rows in the log, and repeat the erasure with --credentials"
+)
 
 
 class LogTexts:
@@ -50,50 +60,53 @@ class LogTexts:
 
         A log that cannot be read must not stop an erasure. The next pass over it records the same texts.
         """
-        header, digests = self._store.load_header(), DigestSet()
-        try:
-            digests = self._read_digests(entry, has_pinned_embedder=header.embedder is not None)
-        except (FedRouterError, OSError, msgspec.DecodeError) as error:
-            _logger.warning(
-                "the log cannot be read, so a repeat of an erased text that no upload has read is not yet recognized; "
-                "keep the erased rows in the log until the next upload",
-                extra={"error": str(error)},
-            )
+        header = self._store.load_header()
+        digests = merge_digests(*self._read_digests(entry, has_pinned_embedder=header.embedder is not None))
         known_texts = ErasedSet(self._store.list_erasures()).text_fingerprints
         self._keyed_digests = merge_digests(apply_digest_key(digests.subtract(known_texts).values, header.text_key))
         if new_texts := self._keyed_digests.subtract(known_texts):
             self._store.erasure_log.append_entries([ErasureEntry().add_texts(new_texts, [header.text_key])])
         return self._keyed_digests
 
-    def _read_digests(self, entry: ErasureEntry, has_pinned_embedder: bool) -> DigestSet:
+    def _read_digests(self, entry: ErasureEntry, has_pinned_embedder: bool) -> Iterator[Array]:
         def compute_digests(texts: RowTexts, batch: RawBatch) -> Array:
             return texts.compute_digests(read_recorded_digests(batch))
 
-        if load_log_location(self._store) is None and (has_pinned_embedder or self._has_texts):
-            raise NotFoundError("no upload from this state directory has recorded where the log is")
-        return merge_digests(*_map_erased_texts(self._store, entry, has_pinned_embedder, compute_digests))
+        with _warn_on_error(_UNREADABLE_LOG_WARNING):
+            if not (locations := load_log_locations(self._store)) and (has_pinned_embedder or self._has_texts):
+                raise NotFoundError("no upload from this state directory has recorded where the log is")
+            for location in locations:
+                with _warn_on_error(_UNREADABLE_LOG_WARNING):
+                    yield from _map_erased_texts(location, entry, has_pinned_embedder, compute_digests)
 
 
 def embed_erased_texts(
     store: LedgerStore, entry: ErasureEntry, spec: EmbedderSpec, fetch_file: FileFetcher | None
 ) -> Iterator[Array]:
     """Yield the vectors that an application computes for the log's erased texts, without the firm's word list."""
+    with _warn_on_error(_UNEMBEDDED_TEXT_WARNING):
+        embed_texts = load_embedder(spec, fetch_file=fetch_file).embed_texts
+        for location in load_log_locations(store):
+            with _warn_on_error(_UNEMBEDDED_TEXT_WARNING):
+                yield from _map_erased_texts(location, entry, True, lambda texts, _: embed_texts([*texts.values()]))
+
+
+@contextmanager
+def _warn_on_error(warning: str) -> Iterator[None]:
     try:
-        embedder = load_embedder(spec, fetch_file=fetch_file)
-        yield from _map_erased_texts(store, entry, True, lambda texts, _: embedder.embed_texts([*texts.values()]))
+        yield
     except (FedRouterError, OSError, msgspec.DecodeError) as error:
-        _logger.warning(
-            "the erased texts of the log cannot be embedded, so an unlabeled request that gave only the vector of one "
-            "may be missed; keep the erased rows in the log, and repeat the erasure with --credentials",
-            extra={"error": str(error)},
-        )
+        _logger.warning(warning, extra={"error": str(error)})
 
 
 def _map_erased_texts(
-    store: LedgerStore, entry: ErasureEntry, has_pinned_embedder: bool, convert: Callable[[RowTexts, RawBatch], Array]
+    location: LogLocation,
+    entry: ErasureEntry,
+    has_pinned_embedder: bool,
+    convert: Callable[[RowTexts, RawBatch], Array],
 ) -> Iterable[Array]:
-    """Return `convert` of the erased texts of each batch of the latest upload's log."""
-    if (location := load_log_location(store)) is None or not location.paths:
+    """Return `convert` of the erased texts of each batch of the log at `location`."""
+    if not location.paths:
         return ()
     config = load_log_config(location.log_config) if location.log_config else LogConfig()
     if not (has_pinned_embedder or config.embedder):

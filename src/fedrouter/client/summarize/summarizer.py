@@ -22,7 +22,7 @@ from fedrouter.client.erasure.exclusion import (
     withdraw_unembedded_queries,
     withhold_cut_queries,
 )
-from fedrouter.client.erasure.log_location import record_log_location
+from fedrouter.client.erasure.log_location import commit_log_location, record_log_location
 from fedrouter.client.erasure.stores import finish_erasures
 from fedrouter.client.identity.feedback_copies import FeedbackCopies
 from fedrouter.client.ledger.cell_costs import CostBases
@@ -249,6 +249,7 @@ def update_ledger(store: LedgerStore, source: LogSource, run_pass: Callable[[Led
     ledger, (space, result) = store.run_pass(run_or_hold)
     record_erased_texts(ledger, source)
     store.save_ledger(ledger)
+    commit_log_location(store)
     if isinstance(result, InvalidLogError):
         raise result
     needed_names = [entry.unfiltered_name for entry in ledger.header.earlier_spaces]

@@ -15,7 +15,7 @@ import msgspec
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
-from fedrouter.client.erasure.log_location import load_log_location
+from fedrouter.client.erasure.log_location import load_log_locations
 from fedrouter.client.ledger.state import HoldResolution, LedgerHeader, Release
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.upload.pass_inputs import get_record_directory
@@ -38,17 +38,22 @@ class ReleaseInputs(msgspec.Struct, frozen=True):
     format_version: Literal[1] = 1
 
 
-def find_record_directory(store: LedgerStore) -> Path | None:
-    """Return None if the ledger has no known log, or a shared store, which needs no backup."""
+def find_record_directory(store: LedgerStore, *, is_pass: bool = False) -> Path | None:
+    """Return None if the ledger has no known log, or a shared store, which needs no backup.
+
+    The log is that of the latest committed pass. With `is_pass`, or if that log is gone, it is that of the latest run.
+    """
     with suppress(OSError, msgspec.DecodeError):
-        if not store.is_shared and (location := load_log_location(store)) and len(location.paths) == 1:
-            return get_record_directory(Path(location.paths[0]))
+        if not store.is_shared and (locations := load_log_locations(store)):
+            is_pending = is_pass or not all(map(os.path.exists, locations[0].paths))
+            if len(paths := locations[-1 if is_pending else 0].paths) == 1:
+                return get_record_directory(Path(paths[0]))
     return None
 
 
 def is_log_read_only(store: LedgerStore) -> bool:
     """Return whether a backup needs records that cannot be written."""
-    directory = find_record_directory(store)
+    directory = find_record_directory(store, is_pass=True)
     return directory is not None and not os.access(directory if directory.exists() else directory.parent, os.W_OK)
 
 
