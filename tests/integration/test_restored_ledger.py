@@ -2,11 +2,13 @@
 
 import shutil
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from fedrouter.client.erasure.reset import reset_ledger
 from fedrouter.client.ledger.checkpoint import Checkpoint, get_checkpoint_path, load_checkpoint
@@ -15,9 +17,12 @@ from fedrouter.client.upload.participant import join_rounds
 from fedrouter.client.uploader import upload_log
 from fedrouter.coordinator.backup import back_up_coordinator
 from fedrouter.errors import LedgerError
+from fedrouter.firm_store.core import FirmStore
+from fedrouter.formats.usage import UsageRecord
 from tests.support.client_logs import create_rows
 from tests.support.cluster import run_command, wait_until
 from tests.support.coordinator import MODELS, run_coordinator
+from tests.support.usage import list_monthly_totals, write_records
 
 ROWS = create_rows(900, models=MODELS)
 
@@ -62,6 +67,20 @@ def test_ledger_needs_a_confirmation_after_a_reboot(firm, tmp_path):
             upload_log(ROWS, firm, tmp_path / name)
     confirm_ledger(tmp_path, "state", expected_status=0)
     assert upload_log(ROWS, firm, tmp_path / "state").was_sent
+
+
+@pytest.mark.parametrize(("cause", "message"), [("reboot", "confirm-ledger"), ("replaced_token", "token")])
+def test_erasure_that_the_coordinator_refuses_reaches_the_node(firm, tmp_path, cause, message):
+    get_checkpoint_path(firm).unlink()
+    if cause == "replaced_token":
+        replace(firm, token="earlier").save(tmp_path / "firm.json")
+    ((directory := tmp_path / "data") / "audit").mkdir(parents=True)
+    with FirmStore(None, directory) as store:
+        write_records(store, directory, [UsageRecord("d-4", int(time.time()), "a", "Acme", "", 10, 0, 10, 1.0, False)])
+    options = "--credentials", tmp_path / "firm.json", "--state-directory", tmp_path / "state", "--json"
+    result = run_command("client", "erase", "--client=Acme", "--data-directory", directory, *options, expected_status=1)
+    assert [(total.client, total.cost) for total in list_monthly_totals(directory) if total.cost] == [("", 1.0)]
+    assert "the rows are erased" in result.stdout and message in result.stdout
 
 
 @pytest.mark.replicated

@@ -69,15 +69,18 @@ class ErasureReport(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class UnannouncedErasureError(RetryLaterError):
-    """The ledger has the erasure that `report` describes, but no coordinator has learned of it."""
+    """The ledger has the erasure that `report` describes, but no coordinator has learned of it.
 
-    def __init__(self, cause: RetryLaterError, report: ErasureReport) -> None:
+    It has the `code` and `exit_status` of `cause`, which can also be a refusal of the token or of the ledger.
+    """
+
+    def __init__(self, cause: FedRouterError, report: ErasureReport) -> None:
         super().__init__(
             "the rows are erased, but the coordinator may still reuse the last upload; "
-            f"repeat this command or upload once it answers: {cause}",
+            f"repeat this command or upload once this is resolved: {cause}",
             cause.code,
         )
-        self.report = report
+        self.report, self.exit_status = report, cause.exit_status
 
 
 def describe_release(store: LedgerStore, release: Release) -> ReleaseRecord:
@@ -159,7 +162,7 @@ def erase_rows(
         if connection:
             try:
                 _announce_erasure(LedgerSession(connection, store), ledger)
-            except RetryLaterError as error:
+            except FedRouterError as error:
                 raise UnannouncedErasureError(error, report) from error
     return report
 
