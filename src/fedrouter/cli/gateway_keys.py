@@ -95,7 +95,7 @@ def list_keys(
     with _open_store(store_url, data_directory) as store:
         keys = [
             key
-            for key in store.run(load_keys)[1] or ()
+            for key in store.run(load_keys)[1]
             if (with_revoked or not key.is_revoked)
             and (team is None or canonicalize_label(team) == canonicalize_label(key.team or ""))
             and (not users or key.has_user(users))

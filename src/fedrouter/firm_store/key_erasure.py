@@ -39,7 +39,7 @@ class KeyLabels:
         return len(erased_keys)
 
     def _select_keys(self, entry: ErasureEntry) -> list[keys.GatewayKey]:
-        return [key for key in self._store.run(keys.load_keys)[1] or () if _list_changes(key, entry)]
+        return [key for key in self._store.run(keys.load_keys)[1] if _list_changes(key, entry)]
 
 
 def _list_changes(key: keys.GatewayKey, entry: ErasureEntry) -> dict[str, Any]:

@@ -4,11 +4,11 @@ import hashlib
 import secrets
 import time
 from collections.abc import Collection, Mapping
-from typing import Annotated, Any, Literal
+from typing import Annotated, Any, Literal, NamedTuple
 
 import msgspec
 from msgspec.structs import asdict, replace
-from sqlalchemy import Column, Connection, Table, Text, delete, insert, select
+from sqlalchemy import Column, Connection, Table, Text, delete, func, insert, literal_column, select
 
 from fedrouter.errors import InvalidInputError, NotFoundError
 from fedrouter.firm_store.topic import LONG_TIMEOUT_SECONDS, Topic, create_insert
@@ -23,6 +23,14 @@ _keys = Table(
 )
 # Its one row is random and changes with any key, so it also differs after a restore.
 _state = Table("gateway_key_state", TOPIC.metadata, Column("state_id", Text, primary_key=True))
+
+# About 100 KB.
+_PAGE_KEY_COUNT = 200
+# "fr-" and two hexadecimal digits give 256 groups. Only PostgreSQL runs these statements.
+_PREFIX = literal_column("substr(key_id, 1, 5)", Text)
+_GROUP_CONTENT = literal_column("string_agg(content, chr(10) ORDER BY key_id)", Text)
+_GROUP_DIGEST = func.left(func.encode(func.sha256(func.convert_to(_GROUP_CONTENT, "UTF8")), "base64"), 16, type_=Text)
+_GROUPS = select(_PREFIX, _GROUP_DIGEST).select_from(_keys).group_by(_PREFIX)
 
 
 class Limits(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
@@ -81,6 +89,19 @@ class GatewayKey(KeySettings, frozen=True, kw_only=True):
         return replace(self, **{name: getattr(other, name) for name in names}, revisions=revisions)
 
 
+class StoredKeys(NamedTuple):
+    """What a reader has of the store's keys: the digest and the keys of each group, by the prefix of their IDs.
+
+    `state_id` is None until it has all groups.
+    """
+
+    state_id: str | None = None
+    groups: Mapping[str, tuple[str, list[GatewayKey]]] = {}
+
+    def list_keys(self) -> list[GatewayKey]:
+        return [key for _, keys in self.groups.values() for key in keys]
+
+
 _decode_key = msgspec.json.Decoder(GatewayKey).decode
 
 
@@ -97,11 +118,32 @@ def generate_key(fields: Mapping[str, Any]) -> tuple[GatewayKey, str]:
     return _convert_key({**fields, **identity}), secret
 
 
+@TOPIC.procedure("read", LONG_TIMEOUT_SECONDS)
+def load_keys(connection: Connection) -> tuple[str, list[GatewayKey]]:
+    """Return the ID of the keys' state, and all keys."""
+    return _get_state_id(connection), _select_keys(connection)
+
+
 @TOPIC.procedure("read")
-def load_keys(connection: Connection, known_state_id: str | None = None) -> tuple[str, list[GatewayKey] | None]:
-    """Return the ID of the keys' state, and all keys unless that is `known_state_id`."""
-    state_id = connection.scalar(select(_state.c.state_id)) or ""
-    return state_id, None if state_id == known_state_id else _select_keys(connection)
+def read_changed_keys(connection: Connection, known: StoredKeys) -> StoredKeys:
+    """Return `known` with one page of the groups that have changed, so that a slow link carries it in time."""
+    if (state_id := _get_state_id(connection)) == known.state_id:
+        return known
+    if connection.dialect.name == "sqlite":
+        return StoredKeys(state_id, {"": ("", _select_keys(connection))})
+    groups, page_prefixes, key_count, is_complete = {}, [], 0, True
+    for prefix, digest, count in connection.execute(_GROUPS.add_columns(func.count())):
+        if prefix in known.groups and known.groups[prefix][0] == digest:
+            groups[prefix] = known.groups[prefix]
+        elif key_count < _PAGE_KEY_COUNT:
+            page_prefixes.append(prefix)
+            key_count += count
+        else:
+            is_complete = False
+    statement = _GROUPS.add_columns(_GROUP_CONTENT).where(_PREFIX.in_(page_prefixes))
+    for prefix, digest, content in connection.execute(statement):
+        groups[prefix] = digest, list(map(_decode_key, content.split("\n")))
+    return StoredKeys(state_id if is_complete else None, groups)
 
 
 @TOPIC.procedure("exclusive", LONG_TIMEOUT_SECONDS)
@@ -154,6 +196,10 @@ def _convert_key(fields: Mapping[str, Any]) -> GatewayKey:
         return msgspec.convert(fields, GatewayKey, strict=False)
     except msgspec.ValidationError as error:
         raise InvalidInputError(f"invalid key setting: {error}") from error
+
+
+def _get_state_id(connection: Connection) -> str:
+    return connection.scalar(select(_state.c.state_id)) or ""
 
 
 def _select_keys(connection: Connection) -> list[GatewayKey]:

@@ -4,16 +4,19 @@ import asyncio
 import contextlib
 import random
 from pathlib import Path
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
+from fedrouter.firm_store import keys as keys_module
 from fedrouter.firm_store.core import FirmStore, StoreUnavailableError
 from fedrouter.firm_store.keys import GatewayKey, change_keys, compute_key_digest, generate_key, load_keys, save_keys
 from fedrouter.http.server.messages import HttpError
 from fedrouter.integrations.gateway.key_copy import KeyCopy
 from fedrouter.integrations.gateway.rate_limits import RateLimit, RateLimiter
 from fedrouter.integrations.rules.shared_map import BUCKET_SIZE, SharedMap
+from tests.support.firm_store import save_store_backup
 
 FIXTURE_DIRECTORY = Path(__file__).parents[2] / "fixtures"
 
@@ -72,6 +75,41 @@ def test_old_or_damaged_copy_undoes_no_revocation(firm_store, tmp_path):
     (tmp_path / "gateway/keys.json").write_text('{"format_version": 1, "keys')
     assert KeyCopy(firm_store, tmp_path / "gateway").keys is None
     assert synchronize_copy(firm_store, tmp_path / "gateway")[key_id].is_revoked
+
+
+@pytest.mark.replicated
+def test_worker_reads_only_changed_keys_in_bounded_pages_and_resumes_after_a_timeout(postgres_database_url, tmp_path):
+    """A slow link carries 300 keys in a transaction, and each third transaction fails."""
+
+    def run_transaction(procedure, *arguments):
+        if len(key_counts) % 3 == 2:
+            key_counts.append(0)
+            raise StoreUnavailableError("the link is down")
+        with mock.patch.object(keys_module, "_decode_key", wraps=keys_module._decode_key) as decode_key:
+            result = store.run(procedure, *arguments)
+        key_counts.append(decode_key.call_count)
+        assert decode_key.call_count <= 300
+        return result
+
+    def count_fetched_keys():
+        key_counts.clear()
+        for _ in range(100):
+            with contextlib.suppress(StoreUnavailableError):
+                assert asyncio.run(copy.fetch_keys())
+                return sum(key_counts)
+
+    key_ids, key_counts = [f"fr-{index * 2**48 // 1024:012x}" for index in range(1024)], []
+    with FirmStore(postgres_database_url) as store, mock.patch.object(store, "run_async", side_effect=run_transaction):
+        store.run(save_keys, [replace(generate_key({"user": "a\u2028b"})[0], key_id=key_id) for key_id in key_ids])
+        copy, restore_store = KeyCopy(store, tmp_path), save_store_backup(postgres_database_url)
+        assert count_fetched_keys() == len(copy.keys) == 1024
+        store.run(change_keys, [key_ids[7]], [], {"is_revoked": True})
+        assert count_fetched_keys() == 4 and [key for key in key_ids if copy.keys[key].is_revoked] == [key_ids[7]]
+        restore_store()
+        assert count_fetched_keys() == 4
+        store.run_async.side_effect = store.run
+        asyncio.run(copy.save_copies())
+        assert {key.key_id: key for key in store.run(load_keys)[1]} == copy.keys and copy.keys[key_ids[7]].is_revoked
 
 
 def test_copy_of_version_1_opens(tmp_path):

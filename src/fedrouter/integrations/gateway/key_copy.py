@@ -7,7 +7,7 @@ from pathlib import Path
 
 from fedrouter.errors import FedRouterError
 from fedrouter.firm_store.core import STORE_FILE_NAME, FirmStore
-from fedrouter.firm_store.keys import GatewayKey, load_keys, revoke_lost_keys, save_keys
+from fedrouter.firm_store.keys import GatewayKey, StoredKeys, load_keys, read_changed_keys, revoke_lost_keys, save_keys
 from fedrouter.router.state.key_copies import COPY_SUFFIX, KEY_FILE_NAME, merge_keys, read_key_copy, save_key_copy
 from fedrouter.router.state.locks import get_file_signature
 
@@ -20,7 +20,7 @@ class KeyCopy:
     def __init__(self, store: FirmStore, data_directory: Path, floor_path: Path | None = None) -> None:
         self._store = store
         self._paths = [data_directory / KEY_FILE_NAME, *([floor_path.with_suffix(COPY_SUFFIX)] if floor_path else [])]
-        self._state_id: str | None = None
+        self._stored_keys = StoredKeys()
         self._lost_keys: list[GatewayKey] = []
         self._has_news = False
         self._floor_signature: str | None = None
@@ -33,9 +33,13 @@ class KeyCopy:
 
     async def fetch_keys(self) -> bool:
         """Return whether the store had news, or raise FedRouterError. Call `save_copies` afterwards."""
-        self._state_id, stored_keys = await self._store.run_async(load_keys, self._state_id)
-        if stored_keys is None:
+        old_state_id = self._stored_keys.state_id
+        self._stored_keys = await self._store.run_async(read_changed_keys, self._stored_keys)
+        while self._stored_keys.state_id is None:
+            self._stored_keys = await self._store.run_async(read_changed_keys, self._stored_keys)
+        if self._stored_keys.state_id == old_state_id:
             return False
+        stored_keys = self._stored_keys.list_keys()
         keys, stored_by_id = self._merge_keys(stored_keys), {key.key_id: key for key in stored_keys}
         keys = self._merge_keys(revoke_lost_keys(keys.values(), stored_by_id))
         self._lost_keys = [key for key in keys.values() if key != stored_by_id.get(key.key_id)]

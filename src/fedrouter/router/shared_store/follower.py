@@ -67,7 +67,7 @@ class StoreFollower:
         self._marker_paths = settings.data_directory / SHARED_MARKER_NAME, get_marker_copy_path(settings)
         self._start_time_ms: int | None = None
         self._exchanged_erasures: tuple[int, int, str | None] | None = None
-        self._key_state_id: str | None = None
+        self._stored_keys, self._copied_state_id = keys.StoredKeys(), ""
         self._state: controls.FirmState | None = None
         self._is_reachable = self._has_controls = self._has_had_outage = False
         self._first_poll_event = threading.Event()
@@ -198,17 +198,23 @@ class StoreFollower:
 
         The data directory's copy is left to them, because a stalled disk must delay no poll.
         """
-        if (path := self._marker_paths[1].with_suffix(COPY_SUFFIX)).exists():
-            state_id, stored_keys = self._store.run(keys.load_keys, self._key_state_id)
-            try:
-                if stored_keys is not None:
-                    save_key_copy(path, stored_keys, may_wait=False)
-            except BlockingIOError:
+        if not (path := self._marker_paths[1].with_suffix(COPY_SUFFIX)).exists():
+            return True
+        deadline = time.monotonic() + _POLL_INTERVAL_SECONDS
+        while True:
+            self._stored_keys = self._store.run(keys.read_changed_keys, self._stored_keys)
+            if (state_id := self._stored_keys.state_id) is not None:
+                break
+            if time.monotonic() > deadline:
                 return False
-            except OSError as error:  # A full disk must not keep a block from being confirmed.
-                _logger.warning("cannot copy the keys", extra={"cause": str(error)})
-            else:
-                self._key_state_id = state_id
+        try:
+            if state_id != self._copied_state_id:
+                save_key_copy(path, self._stored_keys.list_keys(), may_wait=False)
+                self._copied_state_id = state_id
+        except BlockingIOError:
+            return False
+        except OSError as error:  # A full disk must not keep a block from being confirmed.
+            _logger.warning("cannot copy the keys", extra={"cause": str(error)})
         return True
 
     def _join_store(self, store_id: str) -> bool:

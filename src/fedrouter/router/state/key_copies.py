@@ -41,7 +41,7 @@ def update_key_copies(store: FirmStore, data_directory: Path) -> None:
     """Give the existing copies of a gateway, which may be stopped, the changes that `store` has."""
     floor_paths = [path.with_suffix(COPY_SUFFIX)] if (path := find_floor_path(data_directory)) else []
     for copy_path in filter(Path.exists, [data_directory / KEY_FILE_NAME, *floor_paths]):
-        save_key_copy(copy_path, store.run(load_keys)[1] or ())
+        save_key_copy(copy_path, store.run(load_keys)[1])
 
 
 def read_key_copy(path: Path) -> dict[str, GatewayKey] | None:
