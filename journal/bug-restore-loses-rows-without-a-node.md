@@ -11,7 +11,7 @@ would send, erase and expire one.
 **Fix.** Both write [sent logs](resending-after-a-restore.md) to `store-grades/sent/` in the state directory, and the client follows
 them with the node's own code. The store already knows each state directory, so `client erase` waits for it or lists it as silent.
 The directory has its own erasure log. An erasure appends to that before it redacts, so a row that the store confirmed
-just before the erasure cannot be written after it.
+just before the erasure cannot be written after it. An upload resends first, or its ledger would take the lost grades for deleted.
 
 | Rejected | Why |
 |---|---|
@@ -23,4 +23,4 @@ just before the erasure cannot be written after it.
 of the store. The copies expire after 30 days or `feedback_retention_days`, but only when the client runs.
 
 **Tests.** `test_restored_store_gets_back_the_records_of_a_clients_embedder` and `test_restored_store_gets_back_a_calibration_without_a_node`.
-Both also erase a client, and restore the store to before that.
+Both also erase a client, and restore the store to before that. `test_upload_after_a_restore_has_the_calibrations_grades` has the order.

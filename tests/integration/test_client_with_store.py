@@ -7,16 +7,22 @@ import pytest
 from fedrouter import RouterClient
 from fedrouter.coordinator.admin_client import AdminClient
 from fedrouter.errors import NotFoundError
+from fedrouter.firm_store import grades
 from fedrouter.firm_store.clients import list_directories
 from fedrouter.firm_store.core import FirmStore
 from fedrouter.firm_store.erasures import add_erasures
 from fedrouter.formats.credentials import load_credentials
 from fedrouter.formats.erasure_log import create_erasure_entry
+from fedrouter.formats.identifiers import format_hash
+from fedrouter.integrations.client_sent_logs import ClientSentLogs
 from fedrouter.policy.table.blend import load_blend
+from fedrouter.router.feedback.stored import StoredFeedback
 from tests.integration.test_client_run import run_process
 from tests.support.client_logs import create_rows
 from tests.support.cluster import run_command, wait_until
+from tests.support.firm_store import save_store_backup
 from tests.support.logs import write_json_lines
+from tests.unit.router.test_stored_feedback import append_row
 
 pytestmark = pytest.mark.replicated
 
@@ -63,6 +69,22 @@ def test_client_needs_only_the_store_url(create_cluster, postgres_database_url, 
         admin.add_node("other-node", "other").save(tmp_path / "other.json")
     result = run_command("audit", "replay", f"--credentials={tmp_path / 'other.json'}", store_option, expected_status=1)
     assert "belongs to firm='firm'" in result.stderr
+
+
+def test_upload_after_a_restore_has_the_calibrations_grades(create_cluster, postgres_database_url, tmp_path):
+    create_rows(400).write_parquet(log_path := tmp_path / "log.parquet")
+    with FirmStore(postgres_database_url) as store:
+        store.run(grades.list_chunks)
+        restore_store, sent_logs = save_store_backup(postgres_database_url), ClientSentLogs(store, tmp_path / "state")
+        sent_logs.create_directory(None)
+        append_row(StoredFeedback(sent_logs), format_hash(1), model="small")
+        restore_store()
+    with AdminClient(load_credentials(create_cluster(router_count=0).admin_credentials)) as admin:
+        admin.add_firm("firm", 400).save(tmp_path / "firm.json")
+        admin.open_round()
+        options = f"--credentials={tmp_path / 'firm.json'}", f"--state-directory={tmp_path / 'state'}"
+        result = run_command("client", "upload", log_path, *options, f"--store-url={postgres_database_url}", "--json")
+    assert json.loads(result.stdout)["statistics"]["row_count"] == 401
 
 
 def test_blend_and_first_upload_omit_the_stores_erasures(create_cluster, postgres_database_url, tmp_path):

@@ -9,7 +9,7 @@ import time
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import msgspec
 import typer
@@ -34,6 +34,10 @@ from fedrouter.formats.credentials import load_credentials
 from fedrouter.formats.federation import MIN_CELL_SIZE, MIN_CENTROID_SIZE
 from fedrouter.http.transport import load_change_file
 from fedrouter.logging_setup import configure_logging
+
+if TYPE_CHECKING:
+    from fedrouter.client.uploader import UploadResult
+    from fedrouter.http.transport import CoordinatorConnection
 
 # The status 1 of `upload` means that nothing was sent.
 _NODE_FAILURE_STATUS = 3
@@ -122,6 +126,7 @@ def upload_summary(
     if node_urls or not store_url:
         with contextlib.suppress(FedRouterError, OSError):
             erasure_sender.send_erasures()
+    erasure_sender.send_missing_rows()
     has_blend = bool(refresher.list_node_directories() or refresher.send_blend or prices or cost_weight is not None)
     contact_timeout_seconds = max(retry_seconds, MIN_CONTACT_TIMEOUT_SECONDS)
     with CoordinatorConnection(member, retry_seconds, contact_timeout_seconds=contact_timeout_seconds) as connection:
@@ -246,10 +251,13 @@ def run_client(
         signal.signal(signal_number, signal.SIG_DFL)
         stop_event.set()
 
-    upload = partial(
-        upload_log, log, state_directory=state_directory, log_config=log_config, settings=settings, retry_seconds=10,
-        store_url=store_url, prepare_blend=True,
-    )  # fmt: skip
+    def upload(connection: "CoordinatorConnection") -> "UploadResult":
+        erasure_sender.send_missing_rows()
+        return upload_log(
+            log, connection, state_directory, log_config=log_config, settings=settings, retry_seconds=10,
+            store_url=store_url, prepare_blend=True,
+        )  # fmt: skip
+
     for signal_number in (signal.SIGINT, signal.SIGTERM):
         signal.signal(signal_number, request_stop)
     load_change_file(state_directory / "changes.json", load_credentials(credentials).public_key)

@@ -66,6 +66,12 @@ class ErasureSender:
         if errors:
             raise errors[0]
 
+    def send_missing_rows(self) -> None:
+        """Call this before an upload, which would take the grades that a restore has lost for deleted."""
+        if self._store is not None:
+            with contextlib.suppress(FedRouterError, OSError):  # `send_erasures` repeats it, and reports an error.
+                ClientSentLogs(self._store, self._state_directory).send_missing_rows()
+
     @contextlib.contextmanager
     def send_periodically(self, interval_seconds: float) -> Iterator[None]:
         """A thread does this, so that it depends neither on the coordinator nor on the end of an upload."""

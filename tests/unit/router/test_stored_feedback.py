@@ -148,9 +148,9 @@ def test_running_node_returns_its_keys_to_an_emptied_store(open_router, publishe
     assert wait_until(lambda: router.store.run(decision_keys.load_decision_keys)) == keys
 
 
-def append_row(feedback, query_id, **fields):
+def append_row(feedback, query_id, model="b", **fields):
     row = FeedbackRow(
-        query_id=query_id, model="b", quality=0.9, cost=0.004, timestamp=datetime.now(UTC), embedding_space="default",
+        query_id=query_id, model=model, quality=0.9, cost=0.004, timestamp=datetime.now(UTC), embedding_space="default",
         client=None, matter=None, input_tokens=None, output_tokens=None, table_version=5, is_exploration=False,
         expected_quality=None, expected_cost=None, embedding=base64.b64encode(create_embeddings(1)[0]).decode(),
         **fields,
