@@ -4,6 +4,7 @@ import csv
 import json
 import os
 import shutil
+from pathlib import Path
 from types import SimpleNamespace
 from unittest import mock
 
@@ -15,6 +16,7 @@ from msgspec.structs import replace
 
 from fedrouter.cli.client_logs import update_state_directory
 from fedrouter.client.erasure.erase import erase_rows
+from fedrouter.client.erasure.reset import reset_ledger
 from fedrouter.client.erasure.stores import CacheRecords
 from fedrouter.client.ledger.checkpoint import get_checkpoint_path
 from fedrouter.client.ledger.store import LedgerStore
@@ -127,9 +129,48 @@ def test_backup_repeats_an_upload_of_release_0_4_0_from_its_recorded_sizes(firm)
     write_rows(path, rows)
     (record,) = (firm.directory / "logs" / DIRECTORY_NAME).glob("*.json")
     record.write_text(json.dumps(json.loads(record.read_text())["sizes"]))
-    record.rename(str(record).replace(".v2.", ".v1."))
+    record.rename(str(record).replace(".v3.", ".v1."))
     firm.upload_file(None, "backup")
     assert firm.read_uploads("backup")[:-1] == firm.read_uploads("state")
+
+
+def test_backup_repeats_an_upload_from_a_record_of_version_2(firm):
+    firm.upload_file(1, settings=ReleaseSettings(min_cell_size=8))
+    (record,) = (firm.directory / "logs" / DIRECTORY_NAME).glob("*.json")
+    fields = json.loads(record.read_text())
+    del fields["table_digest"], fields["latest_receipt"]
+    record.write_text(json.dumps(fields))
+    record.rename(str(record).replace(".v3.", ".v2."))
+    firm.upload_file(None, "backup")
+    assert firm.read_uploads("backup")[:-1] == firm.read_uploads("state")
+
+
+def test_backup_repeats_uploads_from_before_a_rotation_of_the_signing_key(tmp_path):
+    """The new credentials pin the new key, which has signed neither the lost uploads' tables nor their receipts."""
+    with (
+        run_cluster(tmp_path / "cluster", MODELS, dimension=create_rows(1).embedding.shape[1]) as cluster,
+        AdminClient(load_credentials(admin_path := Path(cluster.admin_credentials))) as admin,
+    ):
+        (firm := Firm(tmp_path, admin)).upload_file(0)
+        shutil.copytree(tmp_path / "state", tmp_path / "backup")
+        for seed in (1, 2):
+            firm.upload_file(seed)
+        run_command("coordinator", "rotate-key", "--directory", admin_path.parent)
+        run_command("admin", "--credentials", admin_path, "firm", "replace-token", "firm", "--output", tmp_path / "new")
+        firm.credentials = load_credentials(tmp_path / "new")
+        firm.upload_file(None, "backup")
+    assert firm.read_uploads("backup")[:-1] == firm.read_uploads("state")
+    get_checkpoint_path(firm.credentials).unlink(missing_ok=True)
+
+
+def test_backup_from_after_a_reset_repeats_an_erasure(firm):
+    with pytest.raises(LedgerError, match="is missing"):
+        upload_log(firm.directory / "logs", firm.credentials, state := firm.directory / "new")
+    reset_ledger(firm.directory / "logs", firm.credentials, state)
+    shutil.copytree(state, backup := firm.directory / "second")
+    erase_rows(state, {"client": ["client-0"]})
+    firm.upload_file(1, "second")
+    assert LedgerStore(backup).load_erased_set() == LedgerStore(state).load_erased_set()
 
 
 @pytest.mark.parametrize("has_record", [True, False])

@@ -214,7 +214,12 @@ def load_pending_upload(
 
 
 def create_round_summary(
-    session: LedgerSession, ledger: Ledger, source: LogSource, settings: ReleaseSettings, now_ms: int | None = None
+    session: LedgerSession,
+    ledger: Ledger,
+    source: LogSource,
+    settings: ReleaseSettings,
+    now_ms: int | None = None,
+    accepted_table_digest: str | None = None,
 ) -> tuple[Summary, ReleaseStatistics]:
     """Update `ledger` in memory and return the summary for the open round, or with round_id=0 if none is open."""
     status, open_round = session.status, session.status.open_round
@@ -225,7 +230,7 @@ def create_round_summary(
     ledger.disclosed_sequence = session.find_disclosed_sequence(ledger.header)
     periods = Periods(status.table_version or INITIAL_PERIOD, status.discarded_periods)
     follow_embedding_space(ledger, source, pool, status.embedding_space, settings, periods)
-    table = fetch_table(session.connection, status, session.store.directory)
+    table = fetch_table(session.connection, status, session.store.directory, accepted_digest=accepted_table_digest)
     summary, statistics = create_summary(
         ledger, source, firm_id, pool, status.embedding_space, settings, table, periods, status.tasks, now_ms
     )
@@ -245,7 +250,10 @@ def catch_up_ledger(
             # The log was writable at that pass.
             limits["rounds_max_age"] = bool(settings.rounds_max_age)
         earlier_settings = replace(apply_federation_floors(session, settings), **limits)
-        return create_round_summary(session, ledger, source, earlier_settings, inputs.start_ms)[0]
+        summary, _ = create_round_summary(
+            session, ledger, source, earlier_settings, inputs.start_ms, inputs.table_digest
+        )
+        return replace(summary, latest_receipt=inputs.latest_receipt or summary.latest_receipt)
 
     replay_lost_uploads(session, log, log_config, settings, summarize_again)
 
@@ -315,6 +323,7 @@ def _commit_upload(
     store.save_upload(prepared.sequence, prepared.content)
     if log_path:
         inputs = create_pass_inputs(log_path, source, now_ms, header.releases[-1].time_ms, session.status, settings)
+        inputs = msgspec.structs.replace(inputs, latest_receipt=session.find_latest_receipt(old_header))
         save_pass_inputs(log_path, prepared.digest, inputs)
         save_release_inputs(store, header)
     return header, prepared

@@ -18,6 +18,7 @@ from fedrouter.client.settings import ReleaseSettings
 from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.files import create_private_directory, write_file_atomically
 from fedrouter.formats.messages import FederationStatus
+from fedrouter.formats.proofs import Receipt
 from fedrouter.formats.signatures import compute_digest
 
 DIRECTORY_NAME = ".fedrouter-uploads"
@@ -40,7 +41,8 @@ class Limits(msgspec.Struct, frozen=True):
 class PassInputs(msgspec.Struct, frozen=True):
     """The times at which the pass started and ended, its status and settings, and where each of the log's files ended.
 
-    A record of version 1 has only `sizes`.
+    A record of version 1 has only `sizes`, and one of version 2 lacks `table_digest` and `latest_receipt`. After a
+    rotation of its key, the coordinator signs a receipt anew, and an earlier table's signature is no longer trusted.
     """
 
     sizes: dict[str, int]
@@ -52,6 +54,8 @@ class PassInputs(msgspec.Struct, frozen=True):
     models: tuple[ModelSpec, ...] = ()
     tasks: tuple[str, ...] = ()
     limits: Limits | None = None
+    table_digest: str | None = None
+    latest_receipt: Receipt | None = None
 
     def get_file_size(self, log: Path, path: Path) -> int:
         """Return 0 for a later file."""
@@ -80,12 +84,13 @@ def create_pass_inputs(
         key_ids=source.list_key_ids(),
         models=(status.open_round or status).models,
         tasks=status.tasks,
+        table_digest=status.table_digest,
         limits=Limits(*(getattr(settings, name) for name in Limits.__struct_fields__)),
     )
 
 
 def save_pass_inputs(log: Path, upload_digest: str, inputs: PassInputs) -> None:
-    _save_record(log, f"{upload_digest}.v2.json", inputs)
+    _save_record(log, f"{upload_digest}.v3.json", inputs)
 
 
 def save_held_pass(log: Path, header: LedgerHeader, held_pass: HeldPass) -> None:
@@ -126,8 +131,9 @@ def _save_record(log: Path, name: str, record: PassInputs | HeldPass) -> None:
 
 def load_pass_inputs(log: Path, upload_digest: str) -> PassInputs | None:
     directory = get_record_directory(log)
-    with suppress(OSError, msgspec.DecodeError):
-        return msgspec.json.decode((directory / f"{upload_digest}.v2.json").read_bytes(), type=PassInputs)
+    for version in (3, 2):
+        with suppress(OSError, msgspec.DecodeError):
+            return msgspec.json.decode((directory / f"{upload_digest}.v{version}.json").read_bytes(), type=PassInputs)
     with suppress(OSError, msgspec.DecodeError):
         content = (directory / f"{upload_digest}.v1.json").read_bytes()
         return PassInputs(msgspec.json.decode(content, type=dict[str, int]))

@@ -59,8 +59,8 @@ def is_log_read_only(store: LedgerStore) -> bool:
 
 def save_release_inputs(store: LedgerStore, header: LedgerHeader, *erasures: ErasureEntry) -> None:
     """Record the latest release of the committed `header`. Only a backup depends on this, so a failure is no error."""
-    has_upload = any(release.kind == "upload" for release in header.releases[:-1])
-    if not (has_upload and (directory := find_record_directory(store))):
+    has_coordinator = any(release.kind in ("upload", "reset") for release in header.releases[:-1])
+    if not (has_coordinator and (directory := find_record_directory(store))):
         return
     (previous, release), ledger_path = header.releases[-2:], store.ledger_path
     holds = header.holds if release.kind == "resolution" else []

@@ -120,8 +120,9 @@ def list_lost_releases(
     entries = session.connection.fetch_json("GET", "/v1/receipts", list[AcknowledgedUpload])
     for entry in entries:
         entry.receipt.verify(session.connection.credentials.public_key)
-        if entry.receipt.upload_digest == uploads[-1].upload_digest:
-            # The next upload held this receipt, and the backup may precede it.
+        is_latest = entry.receipt.upload_digest == uploads[-1].upload_digest
+        if is_latest and not session.store.load_receipt(uploads[-1].sequence):
+            # The next upload held this receipt, and the backup may precede it. A stored one may have an earlier key.
             session.store.save_receipt(uploads[-1].sequence, entry.receipt)
     entries = [entry for entry in entries if entry.receipt.round_id > uploads[-1].round_id]
     if records := load_later_releases(record_directory, header, status.ledger_digest) if record_directory else []:

@@ -49,12 +49,15 @@ def fetch_table(
     status: FederationStatus,
     state_directory: Path,
     read_node_table: TableReader | None = None,
+    accepted_digest: str | None = None,
 ) -> TableData | None:
     """Return the verified table in force, or None if the federation has none in its present embedding space."""
     if status.table_version is None:
         return None
     try:
-        table = download_table(connection, status.table_version, state_directory, status.table_digest, read_node_table)
+        table = download_table(
+            connection, status.table_version, state_directory, status.table_digest, read_node_table, accepted_digest
+        )
     except NotFoundError as error:
         # The store was restored after it had reported `status`.
         raise RetryLaterError(f"the coordinator no longer has table version={status.table_version}") from error
@@ -67,19 +70,23 @@ def download_table(
     state_directory: Path | None,
     digest: str | None = None,
     read_node_table: TableReader | None = None,
+    accepted_digest: str | None = None,
 ) -> TableData:
     """Return a verified table. A download that fails verification may be damaged in transit, and is repeated.
 
     With `digest`, a copy in `state_directory` serves later calls, because a blend and the next upload share a table.
     A node's copy with that digest saves the download, and an earlier table in `state_directory` most of its bytes.
+    A table with `accepted_digest` was verified by an earlier pass, so its key may since have been superseded.
     """
     key = TrustedKey(connection.credentials, state_directory)
     path = state_directory / _TABLE_FILE_NAME if digest and state_directory else None
 
-    def has_digest(content: bytes) -> bool:
-        return compute_digest(memoryview(content)[:-SIGNATURE_SIZE]) == digest
+    def has_digest(content: bytes, expected_digest: str | None = digest) -> bool:
+        return compute_digest(memoryview(content)[:-SIGNATURE_SIZE]) == expected_digest
 
     def accept_and_save(content: bytes) -> TableData:
+        if accepted_digest and has_digest(content, accepted_digest):
+            return decode_table(content)[0]
         table = key.accept_table(content)
         if path:
             with suppress(OSError):
