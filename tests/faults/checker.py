@@ -30,6 +30,7 @@ from tests.faults.history import (
     Completion,
     Fault,
     Feedback,
+    HoldAnswer,
     NodeErasure,
     NodeState,
     PermanentChange,
@@ -105,6 +106,7 @@ def count_activity(history):
         "stream_variants": sum(is_streamed(completion.query_index) for completion in completions),
         "closed_streams": sum(completion.ending == "closed" for completion in completions),
         "erased_matters": erasure_checks.count_erased_matters(history),
+        "answered_holds": len(history.get_events(HoldAnswer)),
         "node_erasures": len(history.get_events(NodeErasure)),
         "erased_audit_records": sum(
             int((r["query_index"] == ERASED_QUERY_INDEX).sum()) for r in history.audit_records.values()

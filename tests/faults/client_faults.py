@@ -117,9 +117,19 @@ class ClientFaults(FaultInjector):
         getattr(self, f"inject_{kind}")(names, seconds)
 
     def inject_old_disk_after_erasure(self, names, seconds):
-        """The restored ledger lacks the erasure, so the client must repeat that erasure or refuse to use it."""
+        """A copy that lacks only an erasure must repeat it. One that may also lack uploads may be refused instead."""
         self._firm = firm = self.workload.erasing_firm
-        names[0], copy_path = firm.name, self._copy_state()
+        names[0] = firm.name
+        with firm.lock:
+            copy_path = self._copy_state()
+            firm.erase_matter()
+            erasures = _read_erasure_digests(firm.state_directory)
+            shutil.rmtree(firm.state_directory)
+            copy_path.rename(firm.state_directory)
+        # Without `may_be_refused`, a refusal is an anomaly.
+        self.wait_until_recovered(names)
+        assert erasures <= _read_erasure_digests(firm.state_directory), "the client lost an erasure"
+        copy_path = self._copy_state()
         wait_until(firm.erase_matter, RECOVERY_TIMEOUT_SECONDS, 1)
         self._replace_state(lambda: copy_path.rename(firm.state_directory), may_catch_up=True)
 

@@ -199,11 +199,19 @@ class ClientRun(Event):
     """The start of one `fedrouter client upload`, over a log of `query_count` distinct queries that only grows.
 
     `erased_matters` are the indices of the matters whose `client erase` has succeeded since the last reset.
+    A firm that has not declared its log append-only has had `answered_query_count` queries at its latest answer.
     """
 
     firm_id: str
     query_count: int
     erased_matters: tuple[int, ...] = ()
+    answered_query_count: int | None = None
+
+
+class HoldAnswer(Event):
+    """One successful `fedrouter client holds resolve --new`."""
+
+    firm_id: str
 
 
 class LedgerErasure(Event):
@@ -412,7 +420,7 @@ class FirmNodeState(Event):
 
 EVENT_TYPE = Setup | Upload | RoundRead | TableRead | LatestVersionRead | ClientRun | LedgerReset | Fault
 EVENT_TYPE |= StoreRestore | Anomaly | ClientState | Feedback | NodeState | PoolChange | LedgerErasure | Completion
-EVENT_TYPE |= DiscardedStore | RetiredGroups
+EVENT_TYPE |= DiscardedStore | RetiredGroups | HoldAnswer
 EVENT_TYPE |= BlendChange | ModelBlock | NodeErasure | PermanentChange | FeedbackRefusal | ToolExchange
 EVENT_TYPE |= TokenProbe | ModelCall | ProviderCall | BudgetChange | LabelErasure | FirmNodeState
 

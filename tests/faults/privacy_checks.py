@@ -63,6 +63,7 @@ def check_upload_differences_meet_the_floors(history):
     Where whole groups leave while others arrive, the totals may differ by any number and prove nothing. So they are
     compared within each period, and test_traced_uploads.py checks the sums' members across such changes.
     A new party starts no period, so the groups that left within one are added back. Each must meet the floor itself.
+    Only the ledger has their sizes, so `check_acknowledged_uploads_differ_by_the_floor` repeats this without them.
     """
     retired_groups_by_firm = {event.firm_id: event.groups for event in history.get_events(RetiredGroups)}
     resets_by_firm = group_by(history.get_events(LedgerReset), "firm_id")
@@ -96,6 +97,34 @@ def check_upload_differences_meet_the_floors(history):
             query_count = max(run.query_count for run in runs_by_firm[firm_id])
         if released_count > query_count:
             yield f"the ledgers of firm_id={firm_id} released {released_count} queries of a log with {query_count}"
+
+
+def check_acknowledged_uploads_differ_by_the_floor(history):
+    """A new party retires no group of an acknowledged upload, so the totals of later rounds need no correction."""
+    acknowledged_digests = {upload.digest for upload in history.get_events(Upload) if upload.receipt}
+    resets_by_firm = group_by(history.get_events(LedgerReset), "firm_id")
+    for firm_id, uploads in get_client_uploads(history).items():
+        reset_times = sorted(reset.end_time for reset in resets_by_firm.get(firm_id, ()))
+        uploads_by_period = {}
+        for (upload, arrays), period in zip(uploads, _list_periods(history, firm_id, uploads), strict=True):
+            key = bisect.bisect(reset_times, upload.send_time), period
+            uploads_by_period.setdefault(key, []).append((upload, int(arrays["sizes"].sum())))
+        for entries in uploads_by_period.values():
+            for (first, first_size), (second, second_size) in itertools.permutations(entries, 2):
+                is_earlier = first.digest in acknowledged_digests and first.round_id < second.round_id
+                if is_earlier and 0 < abs(difference := second_size - first_size) < 20:
+                    yield f"{second} differs by {difference} queries from the acknowledged {first}"
+
+
+def check_undeclared_rows_wait_for_an_answer(history):
+    """A ledger that was reset has fewer queries than the log, so its uploads only meet this bound more easily."""
+    runs_by_firm = group_by(history.get_events(ClientRun), "firm_id")
+    for firm_id, uploads in get_client_uploads(history).items():
+        runs = [run for run in runs_by_firm.get(firm_id, ()) if run.answered_query_count is not None]
+        for upload, arrays in uploads if runs else ():
+            max_count = max(run.answered_query_count for run in runs if run.start_time <= upload.send_time)
+            if (count := int(arrays["sizes"].sum())) > max_count:
+                yield f"{upload} has {count} queries, but the firm has answered for {max_count}"
 
 
 def _list_periods(history, firm_id, uploads):
@@ -152,6 +181,8 @@ def check_marker_stays_in_the_firm(history):
 CHECKS = (
     check_uploads_meet_the_floors,
     check_upload_differences_meet_the_floors,
+    check_acknowledged_uploads_differ_by_the_floor,
+    check_undeclared_rows_wait_for_an_answer,
     check_ledger_sequence_has_one_content,
     check_clients_keep_their_uploads,
     check_tables_name_no_firm,

@@ -19,11 +19,13 @@ from tests.faults.history import (
     GATEWAY_REGION,
     ORDERED_CLIENT_PREFIX,
     Anomaly,
+    ClientRun,
     Fault,
     LatestVersionRead,
     LedgerReset,
     NodeState,
     PermanentChange,
+    RetiredGroups,
     StoreRestore,
     TableRead,
 )
@@ -50,6 +52,12 @@ def refuse_after_new_table(history, *names, end_time=41):
         history.add_decision(name, 30, 26)
     history.add_fault("node-0")
     history.add_decision(FAILOVER_CLIENT_PREFIX, 20, 31, end_time, status=503)
+
+
+def retire_group_of_acknowledged_upload(history):
+    """The ledger's record would explain the difference of 7 queries."""
+    history.events.append(RetiredGroups(firm_id="large", groups=((3, 20),)))
+    history.add_upload(3, "large", 32, is_acknowledged=False, sizes=np.array([107, *[100] * 7]))
 
 
 def omit_retired_model(history, fault_kind, publication_time=25):
@@ -414,6 +422,10 @@ VIOLATIONS = example_closed_loop.VIOLATIONS | {
         lambda h: example_closed_loop.add_uploads_around_new_party(h, -13, ((4, 20),)),
         lambda h: example_closed_loop.add_uploads_around_new_party(h, 7, ((4, 13),)),
         lambda h: h.events.append(LedgerReset(firm_id="large", **during(8))),
+    ],
+    "check_acknowledged_uploads_differ_by_the_floor": [retire_group_of_acknowledged_upload],
+    "check_undeclared_rows_wait_for_an_answer": [
+        lambda h: h.events.append(ClientRun(firm_id="large", query_count=1000, answered_query_count=799))
     ],
     "check_ledger_sequence_has_one_content": [lambda h: h.add_unanswered_upload(ledger_sequence=2)],
     "check_clients_keep_their_uploads": [lambda h: h.add_client_state(h.uploads[:1])],

@@ -48,7 +48,7 @@ RAW_FIRM_COUNT = 12
 # These raw firms send within RACE_SECONDS of the seal. Whether they count often decides the outcome.
 LATE_FIRM_COUNT, RACE_SECONDS = 3, 0.1
 CLIENT_FIRM_COUNT = 2
-# One more client, whose log is unchanged in most attempts.
+# One more client, whose log is unchanged in most attempts. It does not declare that log append-only.
 _IDLE_FIRM_NAME, _IDLE_APPEND_PROBABILITY = "client-idle", 1 / 3
 RECOVERY_TIMEOUT_SECONDS = 150.0
 # A client's first run compiles its kernels, which is no part of a recovery.
@@ -150,6 +150,7 @@ class Workload:
         ]
         *self.growing_firms, self.idle_firm = self.client_firms
         self.erasing_firm, self.idle_firm.append_probability = self.growing_firms[-1], _IDLE_APPEND_PROBABILITY
+        self.idle_firm.is_declared = False
         self._operator = AdminClient(self.route_through_proxies(admin_credentials), retry_seconds=5)
         failover_nodes = tuple(node["name"] for node in nodes if get_node_kind(node) == "server")
         self.writer.record_event(

@@ -97,7 +97,9 @@ def test_query_id_reused_for_an_unrelated_query_is_a_new_query():
 def test_queries_with_a_large_shared_mean_stay_distinct():
     rows = create_rows(5000)
     shifted_rows = rows.replace_columns(embedding=rows.embedding + 2 * get_topic_centers(9)[8], query_id="")
-    summarize_rows(shifted_rows, ledger := Ledger())
+    assert summarize_rows(shifted_rows, row_identity="embedding").sizes.sum() == 5000
+    # 4,833 at the time of writing.
+    assert summarize_rows(shifted_rows, ledger := Ledger()).sizes.sum() >= 4800
     assert np.count_nonzero(ledger.queries.values["group"] >= 0) == 5000
     # Groups that mostly consist of held near copies wait for the answer.
     assert summarize_new_rows(shifted_rows, ledger).sizes.sum() == 5000
