@@ -63,4 +63,16 @@ as before.
 held now waits for the answer (`test_groups_of_held_near_copies_are_in_no_centroid_until_the_firm_answers`).
 
 **Open.** A held copy among mostly distinct queries stays in its group, which is frozen before the cells show the copy. Withholding every such group would drop 19 other queries for each held one, and the
-anisotropic world holds 9% of its rows. Cutting the groups again needs a second read and the whole ledger, in every round of such a log. Neither was built. `test_vectors_of_held_near_copies_are_in_no_centroid` is an expected failure.
+anisotropic world holds 9% of its rows. Cutting the groups again needs a second read and the whole ledger, in every round of such a log. That was not built. `test_vectors_of_held_near_copies_are_in_no_centroid` is an expected failure.
+
+**Failed attempt for groups.** `benchmarks/alternatives/held_copies_and_erased_values.py` withholds each unreleased group that misses the floor without its held members. Its second rule subtracts only a held member that is near
+another of its own group, which I expected to spare most groups. It spares almost none, because a cell and a group take the same neighbors in the log.
+
+| Queries in centroids | Now | Without held members | Without those near a member |
+|---|---|---|---|
+| 200 distinct queries and 50 copies | 250 | 90 | 90 |
+| 5,000 distinct queries with a large shared mean | 4,833 | 3,807 | 3,827 |
+| 5,000 distinct queries in compact topics | 4,577 | 3,688 | 3,710 |
+
+Both rules close the gap in the test's history. But a fifth of an honest log's vectors would wait, and after the true answer `--rewritten` 110 of the 200 distinct queries would never be in a centroid, since groups are never cut again.
+What remains today is a group with at least half its members not held.

@@ -9,6 +9,16 @@
 **Attempt.** I zeroed the values of 200 erased and deleted rows. The firm then added new rows, and answered their hold with `--new`. When copies of the erased rows arrived with other vectors and IDs and no label,
 141 of them were uploaded. With the values, all 200 were held as `repeated_values`. So the fix would trade a copy inside the firm for a leak out of it. A keyed hash of a score is no better, because the ledger has the key and a score has few bits.
 
+**Second attempt,** now that an undeclared log holds every added row: `benchmarks/alternatives/held_copies_and_erased_values.py`. Of 200 such copies, these were in a group after one pass:
+
+| The firm has stated | With the values | Without |
+|---|---|---|
+| Nothing | 0 | 0, until it answers the hold |
+| `append_only`, wrongly | 0 | 68 |
+| `row_identity = "query_id"`, wrongly | 68 | 68 |
+
+So the values still prevent a leak under `append_only`, which most growing logs state. A firm can move to it from either other row, and cleared values would not return.
+
 ## PostgreSQL's files keep an erased label
 
 **Cause.** An update leaves the old row in its page and in the WAL.

@@ -12,6 +12,7 @@ No single function sets the peak: 28 call sites are within a tenth of it.
 | Shorten the largest temporary arrays | At most a quarter of the peak, spread over those sites. Not built |
 | Load only some arrays for `erase` and `holds resolve` | The next upload loads all of them, so the peak stays. Not built |
 | Subtract retired sums from the totals in a partial pass | The only bounded design. The point of a rotation and each cell's majority depend on all evaluations, so most rules of retirement would need a second form. Not built |
+| Stay in the partial pass, and skip the fall-back to the whole ledger | Tried on four generated histories each, against a whole pass. After a rotation, all four uploads still had the sums of about 290 deleted rows, because those are in the totals. After an edit, one of four kept a cell that must retire. So the subtraction is needed |
 | **Map the records from unnamed files (chosen)** | No rule changes, and the summaries have the same bytes |
 
 ## Results
