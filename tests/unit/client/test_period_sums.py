@@ -11,6 +11,9 @@ from fedrouter import ModelSpec, summarize_log
 from fedrouter.client.erasure.erase import erase_rows
 from fedrouter.client.ledger.cells import CellCutter, compute_current_values
 from fedrouter.client.ledger.state import Ledger
+from fedrouter.client.settings import ReleaseSettings
+from fedrouter.client.summarize import release
+from fedrouter.client.summarize.summarizer import summarize_with_ledger
 from fedrouter.client.upload.preview import describe_upload
 from fedrouter.errors import InvalidInputError, InvalidSummaryError
 from fedrouter.formats.federation import PriceChange
@@ -133,6 +136,23 @@ def test_old_periods_merge_but_not_across_a_change(ledger):
     summary = summarize_rows(rows, ledger, table=create_table(111, model_changes=(change,)))
 
     assert np.unique(summary.period_sums["period"]).tolist() == [1, 103, *range(106, 112)]
+
+
+@pytest.mark.parametrize("max_count", [10, 12, 14, 30])
+def test_upload_with_too_many_sums_loses_tags_first_and_then_its_smallest_sums(monkeypatch, caplog, max_count):
+    """Without tags, the 4 centroids and 3 models give 12 sums, which are listed for their tokens."""
+    tasks = ["a", "b", "c", "d"]
+    rows = create_rows(2000).replace_columns(input_tokens=100, task=np.random.default_rng(1).choice(tasks, 2000))
+    options = {"firm_id": "f", "models": MODELS, "settings": ReleaseSettings(max_centroid_count=4), "tasks": tasks}
+    expected = summarize_with_ledger(Ledger(), rows, **options)
+    monkeypatch.setattr(release, "MAX_PERIOD_SUM_COUNT", max_count)
+    summary = summarize_with_ledger(Ledger(), rows, **options)
+    assert len(expected.period_sums) == 48 and len(summary.period_sums) == max_count
+    omitted_counts = np.sort(expected.counts, axis=None)[: max(12 - max_count, 0)]
+    assert summary.counts.sum() == 2000 - omitted_counts.sum()
+    assert (f"omits evaluation_count={omitted_counts.sum()} " in caplog.text) == (max_count < 12)
+    is_sent = summary.counts > 0
+    np.testing.assert_allclose(summary.quality_sums[is_sent], expected.quality_sums[is_sent])
 
 
 def test_rotated_sums_stay_outside_the_totals_for_a_limited_number_of_rounds():

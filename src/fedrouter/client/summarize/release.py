@@ -1,5 +1,6 @@
 """Adds up whole groups and cells to the arrays of a summary."""
 
+import bisect
 import logging
 from collections.abc import Mapping, Sequence
 
@@ -89,15 +90,13 @@ def sum_live_evidence(
     ]
     _state_costs(ledger, pool, entries, totals.cells)
     entries["centroid"], entries["model"] = (np.cumsum(is_released) - 1)[entries["centroid"]], columns[entries["model"]]
-    entries = _merge_old_periods(merge_entries(entries), models, table_header)
+    entries = _limit_entries(_merge_old_periods(merge_entries(entries), models, table_header))
 
     shape, parts = (int(is_released.sum()), len(models)), entries[is_in_totals(entries)]
     counts, quality_sums, cost_sums = (
         np.bincount(parts["centroid"] * shape[1] + parts["model"], parts[name], shape[0] * shape[1]).reshape(shape)
         for name in ("count", "quality", "cost")
     )
-    is_listed = (entries["period"] != INITIAL_PERIOD) | (entries["flags"] > 0) | (entries["task"] != NO_TASK)
-    is_listed |= ~np.isnan([entries[name] for name in OPTIONAL_SUM_FIELDS]).all(axis=0)
     return Summary(
         firm_id=header.firm_id,
         models=tuple(models),
@@ -107,7 +106,7 @@ def sum_live_evidence(
         counts=counts.astype(np.int64),
         quality_sums=quality_sums.astype(np.float64),
         cost_sums=cost_sums.astype(np.float64),
-        period_sums=entries[is_listed],
+        period_sums=entries[_find_listed_entries(entries)],
         tasks=tasks if entries["task"].any() else (),
     ), totals
 
@@ -206,10 +205,39 @@ def _merge_old_periods(entries: Array, models: Sequence[str], table_header: Tabl
             entries["period"][is_selected] = starts[starts.searchsorted(entries["period"][is_selected], "right") - 1]
         entries = merge_entries(entries)
         if len(entries) <= MAX_PERIOD_SUM_COUNT:
-            return entries
-    # The smallest entries lose their tags. Half of the limit remains for the entries without one.
-    clear_tasks(entries, np.argsort(-entries["task_count"], kind="stable")[MAX_PERIOD_SUM_COUNT // 2 :])
-    return merge_entries(entries)
+            break
+    return entries
+
+
+def _find_listed_entries(entries: Array) -> Array:
+    """Return which entries `period_sums` must hold. The totals imply the others."""
+    is_listed = (entries["period"] != INITIAL_PERIOD) | (entries["flags"] > 0) | (entries["task"] != NO_TASK)
+    return np.asarray(is_listed | ~np.isnan([entries[name] for name in OPTIONAL_SUM_FIELDS]).all(axis=0))
+
+
+def _limit_entries(entries: Array) -> Array:
+    """Fit `period_sums` into MAX_PERIOD_SUM_COUNT: the smallest entries lose their tags, and then are left out."""
+    if np.count_nonzero(_find_listed_entries(entries)) <= MAX_PERIOD_SUM_COUNT:
+        return entries
+    order = np.argsort(-entries["task_count"], kind="stable")
+
+    def keep_tags(tag_count: int) -> Array:
+        clear_tasks(copy := entries.copy(), order[tag_count:])
+        return merge_entries(copy)
+
+    def count_listed_entries(tag_count: int) -> int:
+        return int(np.count_nonzero(_find_listed_entries(keep_tags(tag_count))))
+
+    tag_counts = range(1, min(int(np.count_nonzero(entries["task"])), MAX_PERIOD_SUM_COUNT) + 1)
+    merged = keep_tags(bisect.bisect(tag_counts, MAX_PERIOD_SUM_COUNT, key=count_listed_entries))
+    listed = np.flatnonzero(_find_listed_entries(merged))
+    if len(omitted := listed[np.argsort(-merged["count"][listed], kind="stable")[MAX_PERIOD_SUM_COUNT:]]):
+        logger.warning(
+            "the upload omits evaluation_count=%d in its smallest sums, because it holds at most %d sums by period",
+            merged["count"][omitted].sum(),
+            MAX_PERIOD_SUM_COUNT,
+        )
+    return np.delete(merged, omitted)
 
 
 def _mark_released(records: Array, is_sent: Array, sequence: int) -> None:
