@@ -11,6 +11,6 @@ Looking for the group's name in the file failed, because the proxy has replaced 
 A second pass of the tester found the same in multipart forms, where a client writes `fedrouter[client]`, and in a batch file on a pass-through path. The plug-in now checks each form where the proxy parses it (`test_form_refuses_restrictions_and_labels`),
 and also takes a group with exactly the mapped models for a routed one. That check first read only the start of a field's name, and so missed `metadata[fedrouter][client]`. It now reads each key in the name.
 
-**Cost.** One pass over each call's messages, two if it is routed, and one over a batch file, in a thread. `POST /v1/realtime/client_secrets` still drops a restriction before any hook.
+**Cost.** One pass over each call's messages, two if it is routed, and one over a batch file, in a thread.
 
 **Test.** `test_object_inside_a_message_is_refused` and `test_batch_file_refuses_routed_groups_restrictions_and_labels`.

@@ -35,9 +35,9 @@ The rest is argued as inherent. In both histories, a tool's result is the provid
 | The server has deadlocked | No byte of a reply | Move the call early |
 
 A probe with a dummy prompt does not separate them: in the first it queues behind the call, and in the second it hangs. Only the firm knows how long its models may take, and states that as `timeout_seconds`, or LiteLLM's `timeout`.
-The plug-in cannot hedge, so there the same holds for every lone call: a cancellation would lose the slow answer. `test_slow_answers_move_no_tool_result` and `test_tool_result_leaves_a_hanging_model_at_its_timeout` check the safe side, as does
+`test_slow_answers_move_no_tool_result` and `test_tool_result_leaves_a_hanging_model_at_its_timeout` check the safe side, as does
 `test_lone_tool_result_stays_with_a_silent_model_until_its_timeout`.
 
 **Verdict** of an independent tester (a model), who did not write the argument: **agreed for a tool's result.** Both histories have the same bytes until the timeout, and a second call breaks a promise in the first.
 That limit stands in the guarantees. **Not agreed for the plug-in's other calls.** A second call beside the first serves both histories, as in the gateway, and keep-alive probes tell a lost machine apart.
-That the plug-in does neither is a gap of the integration, so it stays a known issue.
+The plug-in [now does both](bug-litellm-lone-call-waits.md).

@@ -76,6 +76,10 @@ class PendingAttempt:
         names = owner.get_failing_endpoints()
         return is_silent and call.endpoint_name in names and call.needs_hedge(names, self.timeout_seconds, now)
 
+    def needs_lone_hedge(self) -> bool:
+        is_waiting = self.is_sent and not (self.has_ended or self.has_content)
+        return is_waiting and self.attempt.call.needs_hedge((), self.timeout_seconds, self.owner.clock.get_time())
+
     def read_event(self, data: bytes) -> EventKind:
         if (kind := self.answer.read_event(data)) is EventKind.CONTENT and not self.has_content:
             self.has_content = True

@@ -7,6 +7,8 @@ that fails after its first chunk but before any content. See journal/bug-litellm
 import asyncio
 import contextlib
 import functools
+import os
+import socket
 import sys
 import weakref
 from collections import deque
@@ -18,9 +20,11 @@ import litellm
 import msgspec
 from litellm.exceptions import APIConnectionError
 from litellm.litellm_core_utils.streaming_handler import CustomStreamWrapper
+from litellm.llms.custom_httpx import http_handler
 from litellm.router_api import fallback_chain, fallbacks_disabled
 
 from fedrouter.errors import InvalidInputError
+from fedrouter.http.client.client import PROBE_OPTIONS
 from fedrouter.integrations.gateway.event_stream import EventBuffer, get_event_data
 from fedrouter.integrations.litellm_attempt import PendingAttempt, convert_model_object, convert_response, read_response
 from fedrouter.integrations.litellm_restrictions import (
@@ -61,10 +65,15 @@ class _StallError(Exception):
     pass
 
 
+class _HedgeAnsweredError(Exception):
+    pass
+
+
 class RouterCall(msgspec.Struct):
     """The plug-in's hooks append to `attempts`.
 
     A fallback can replace the fields with the caller's routing parameters, `keywords`, and the plug-ins' `signals`.
+    `hedge` calls other models beside an attempt that hangs. In its own RouterCall, that is `hedged_attempt`.
     """
 
     api: Api
@@ -79,6 +88,12 @@ class RouterCall(msgspec.Struct):
     has_left_stall: bool = False
     has_failed_reply: bool = False  # LiteLLM returns it as a success.
     has_unmapped_call: bool = False
+    start_hedge: "Callable[[PendingAttempt], asyncio.Task[Any]] | None" = None
+    hedge: "asyncio.Task[Any] | None" = None
+    hedged_attempt: PendingAttempt | None = None
+
+    def has_hedge_answer(self) -> bool:
+        return (hedge := self.hedge) is not None and hedge.done() and not (hedge.cancelled() or hedge.exception())
 
     def get_attempt(self) -> PendingAttempt | None:
         """Return None if the call is not routed, or has fallen back to a group without mapped models."""
@@ -112,15 +127,21 @@ class RouterCall(msgspec.Struct):
     async def watch_stalls(self) -> AsyncIterator[None]:
         """Cancel the attempt and raise _StallError where the gateway would hedge it.
 
-        That happens once, so that a long answer is not passed from model to model.
+        That happens once, so that a long answer is not passed from model to model. A lone call may merely be slow,
+        so it gets a hedge, and is cancelled with _HedgeAnsweredError.
         """
 
         def check_attempt() -> None:
-            if (pending := self.get_attempt()) is not None and pending.is_hanging() and self.take_retry():
+            pending = self.get_attempt() if self.hedge is None else None
+            if self.has_hedge_answer():
+                scope.reschedule(loop.time())
+            elif pending is not None and pending.is_hanging() and self.take_retry():
                 self.has_left_stall = True
                 pending.record_failure(None)
                 scope.reschedule(loop.time())
             else:
+                if pending is not None and self.start_hedge and pending.needs_lone_hedge() and self.take_retry():
+                    self.hedge = self.start_hedge(pending)
                 timers[0] = loop.call_later(_STALL_CHECK_SECONDS, check_attempt)
 
         loop = asyncio.get_running_loop()
@@ -130,7 +151,7 @@ class RouterCall(msgspec.Struct):
                 yield
         except TimeoutError:
             if scope.expired():
-                raise _StallError from None
+                raise (_StallError if self.hedge is None else _HedgeAnsweredError) from None
             raise
         finally:
             for timer in timers:
@@ -165,6 +186,15 @@ def get_running_call() -> RouterCall | None:
 def get_inherited_keywords() -> dict[str, Any]:
     """Return the routing parameters that bind each call that LiteLLM makes on behalf of the running one."""
     return {} if (call := get_running_call()) is None else call.keywords
+
+
+@functools.cache
+def enable_keep_alive_probes() -> None:
+    """Change the defaults of LiteLLM's environment variables, so that a lost provider fails as in the gateway."""
+    options = {name: PROBE_OPTIONS[getattr(socket, name)] for name in ("TCP_KEEPIDLE", "TCP_KEEPINTVL", "TCP_KEEPCNT")}
+    for name, value in {"SO_KEEPALIVE": True, **options}.items():
+        if f"AIOHTTP_{name}" not in os.environ:
+            setattr(http_handler, f"AIOHTTP_{name}", value)
 
 
 @functools.cache
@@ -283,46 +313,87 @@ def _wrap_method(router: Any, method: Callable[..., Awaitable[Any]], api: Api) -
             call.keywords = read_call_keywords(keywords, call.keywords)
         retry_count = keywords.get("num_retries")
         call.retry_count = (router.num_retries or 0) if retry_count is None else retry_count
+        hedge_keywords: dict[str, Any] = {}
+
+        def start_hedge(attempt: PendingAttempt) -> "asyncio.Task[Any]":
+            hedge_keywords.update(_copy_keywords(keywords))
+            other_call = RouterCall(api, router, fallbacks, call.keywords, hedged_attempt=attempt)
+            other_call.retry_count = call.retry_count
+            return asyncio.create_task(_run_call(other_call, method, arguments, hedge_keywords))
+
+        call.start_hedge = start_hedge
         try:
-            while True:
-                try:
-                    async with call.watch_stalls():
-                        with call.enter_context():
-                            reply = await method(*arguments, **keywords)
-                except _StallError:
-                    continue
-                except Exception:
-                    if call.take_unretried_refusal():
-                        continue
-                    raise
-                if (attempt := call.get_attempt()) is None:
-                    if call.has_failed_reply and call.take_retry():
-                        call.has_failed_reply = False
-                        continue
-                    if call.has_unmapped_call and api is MESSAGES_API and hasattr(reply, "__aiter__"):
-                        return _ObservedStream(reply, _UnmappedStreamReader(reply))
-                    return reply
-                if not hasattr(reply, "__aiter__"):
-                    if (answer := read_response(reply)) is not None:
-                        attempt.is_cached |= not attempt.has_ended  # A hook has recorded any other reply.
-                        attempt.record_answer(answer)
-                    await attempt.owner.flush_records()
-                    return reply
-                attempt.check_cache()
-                try:
-                    async with call.watch_stalls():
-                        await (reader := _StreamReader(reply, call)).read_start()
-                except _StallError:
-                    continue
-                if not (reader.has_failed_early and call.take_retry()):
-                    return _ObservedStream(reply, reader)
-                await reader.close_stream()
-        except BaseException:
-            for attempt in call.attempts:
-                attempt.record_cancellation()
-            raise
+            return await _run_call(call, method, arguments, keywords)
+        except Exception as error:
+            if (hedge := call.hedge) is None:
+                raise
+            try:
+                reply = await hedge
+            except Exception:
+                raise error from None
+            call.hedge = None
+            for name in METADATA_FIELDS:  # The caller and the proxy read the decision there.
+                if isinstance(keywords.get(name), dict):
+                    keywords[name].update(hedge_keywords[name])
+            return reply
+        finally:
+            if call.hedge is not None and not call.hedge.cancel() and call.has_hedge_answer():
+                await _close_stream(call.hedge.result())
 
     return call_method
+
+
+def _copy_keywords(keywords: dict[str, Any]) -> dict[str, Any]:
+    """LiteLLM keeps the state of one call in its metadata and its logging object."""
+    copies = {
+        name: {key: value for key, value in keywords[name].items() if key != SIGNALS_KEY}
+        for name in METADATA_FIELDS
+        if isinstance(keywords.get(name), dict)
+    }
+    return {name: value for name, value in keywords.items() if name != "litellm_logging_obj"} | copies
+
+
+async def _run_call(
+    call: RouterCall, method: Callable[..., Awaitable[Any]], arguments: tuple[Any, ...], keywords: dict[str, Any]
+) -> Any:
+    try:
+        while True:
+            try:
+                async with call.watch_stalls():
+                    with call.enter_context():
+                        reply = await method(*arguments, **keywords)
+            except _StallError:
+                continue
+            except Exception:
+                if not call.has_hedge_answer() and call.take_unretried_refusal():
+                    continue
+                raise
+            if (attempt := call.get_attempt()) is None:
+                if call.has_failed_reply and call.take_retry():
+                    call.has_failed_reply = False
+                    continue
+                if call.has_unmapped_call and call.api is MESSAGES_API and hasattr(reply, "__aiter__"):
+                    return _ObservedStream(reply, _UnmappedStreamReader(reply))
+                return reply
+            if not hasattr(reply, "__aiter__"):
+                if (answer := read_response(reply)) is not None:
+                    attempt.is_cached |= not attempt.has_ended  # A hook has recorded any other reply.
+                    attempt.record_answer(answer)
+                await attempt.owner.flush_records()
+                return reply
+            attempt.check_cache()
+            try:
+                async with call.watch_stalls():
+                    await (reader := _StreamReader(reply, call)).read_start()
+            except _StallError:
+                continue
+            if not (reader.has_failed_early and call.take_retry()):
+                return _ObservedStream(reply, reader)
+            await reader.close_stream()
+    except BaseException:
+        for attempt in call.attempts:
+            attempt.record_cancellation()
+        raise
 
 
 def schedule_call(loop: asyncio.AbstractEventLoop, callback: Callable[..., None], *arguments: object) -> None:

@@ -28,6 +28,7 @@ from fedrouter.integrations.litellm_calls import (
     METADATA_FIELDS,
     SIGNALS_KEY,
     current_call,
+    enable_keep_alive_probes,
     get_inherited_keywords,
     get_running_call,
     is_selecting,
@@ -143,6 +144,7 @@ class RoutingPlugin(CustomLogger):
         }
         wrap_routers(RoutingPlugin)
         wrap_synchronous_calls()
+        enable_keep_alive_probes()
         # LiteLLM registers only one of two callbacks whose public attributes are equal.
         self.plugin_id = uuid.uuid4().hex
         litellm.logging_callback_manager.add_litellm_callback(self)
@@ -379,6 +381,8 @@ class RoutingPlugin(CustomLogger):
             previous.is_retried |= previous.model_group == model_group
             routing.continue_request(previous.routing)
             routing.is_last_model = router_call is not None and routing.count_attempts() == router_call.retry_count
+        elif router_call is not None and router_call.hedged_attempt is not None:
+            routing.continue_request(router_call.hedged_attempt.routing)
         for name in router_call.list_missing_models(model_group) if router_call else ():
             routing.refusals_by_model.pop(name, None)
         try:
@@ -386,6 +390,8 @@ class RoutingPlugin(CustomLogger):
         except NoEligibleModelError:
             if previous is not None and (error := previous.restore_status()) is not None:
                 raise error from None
+            if router_call is not None and router_call.hedged_attempt is not None:
+                raise
             # Every eligible model has been tried, and LiteLLM has retries left for those that did not refuse.
             routing.refusals_by_model = dict(entry for entry in routing.refusals_by_model.items() if entry[1])
             attempt = await routing.start_attempt(fields.get(api.messages_field))

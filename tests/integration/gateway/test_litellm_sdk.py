@@ -12,6 +12,7 @@ from unittest import mock
 
 import httpx
 import pytest
+from aiohttp import web
 
 os.environ["LITELLM_LOCAL_MODEL_COST_MAP"] = "True"  # Otherwise the import downloads a price list.
 os.environ["LITELLM_LOCAL_ANTHROPIC_BETA_HEADERS"] = "True"
@@ -25,6 +26,7 @@ from fedrouter.formats.identifiers import get_short_decision_id
 from fedrouter.integrations.litellm_plugin import RoutingPlugin, get_decision
 from fedrouter.integrations.rules.stalls import INITIAL_STALL_SECONDS
 from fedrouter.integrations.usage.recorder import UsageRecorder
+from tests.support.cluster import wait_until
 from tests.support.gateway import clear_shared_memory, create_model_list, read_feedback_rows
 from tests.support.logs import MARKER
 from tests.support.mock_upstream import (
@@ -39,7 +41,9 @@ from tests.support.mock_upstream import (
     reply_with_error,
     reply_with_events,
     reply_with_json,
+    run_mock_upstream,
 )
+from tests.support.sockets import drop_packets
 from tests.support.usage import find_usage_record, list_monthly_totals, sum_costs
 
 MESSAGES = [{"role": "user", "content": "Draft a lease"}]
@@ -986,3 +990,42 @@ def test_calls_to_a_hanging_model_are_answered_before_their_timeout(
     upstream.handlers[services.models[0]] = reply_with_events(threading.Event())
     with mock.patch("fedrouter.integrations.litellm_attempt.MIN_HANG_SECONDS", 3):
         assert runner.run(call_together()) == [services.models[1]] * 4
+
+
+@pytest.mark.parametrize("is_stream", [False, True])
+@pytest.mark.parametrize(("slow_index", "expected_index"), [(0, 1), (1, 0)])
+def test_lone_call_to_a_silent_model_gets_a_hedge_and_the_first_answer_wins(
+    create_caller, upstream, services, node, is_stream, slow_index, expected_index
+):
+    async def reply_after_the_hedge(request, fields):
+        while len(upstream.requests) < 2:
+            await asyncio.sleep(0.01)
+        return await reply_with_answer()(request, fields)
+
+    call_router, (slow_model, model) = create_caller(), (services.models[slow_index], services.models[expected_index])
+    upstream.handlers = {slow_model: reply_with_events(threading.Event()), model: reply_after_the_hedge}
+    with (
+        mock.patch("fedrouter.integrations.rules.stalls.INITIAL_STALL_SECONDS", 0.1),
+        mock.patch("fedrouter.integrations.rules.stalls.PendingCall.needs_hedge", lambda call, *_: call.has_stalled),
+    ):
+        decision = call_router(stream=is_stream)[1]
+    assert (decision.model, upstream.requested_models) == (model, list(services.models[:2]))
+    record = wait_until(lambda: find_usage_record(node.data_directory, get_short_decision_id(decision.decision_id)))
+    assert (record.model, record.outcome, record.output_tokens) == (model, "answer", 2)
+
+
+def test_lone_call_leaves_a_provider_whose_machine_is_lost(create_router, runner, services):
+    async def lose_machine(request, fields):
+        await (response := web.StreamResponse()).prepare(request)  # This acknowledges the request.
+        drop_packets(request.transport.get_extra_info("socket"))
+        await asyncio.Event().wait()
+        return response
+
+    plugin = create_router()[1]
+    options = {"AIOHTTP_TCP_KEEPIDLE": 1, "AIOHTTP_TCP_KEEPINTVL": 1, "AIOHTTP_TCP_KEEPCNT": 2}
+    # LiteLLM has no client for this address yet.
+    with run_mock_upstream() as upstream, mock.patch.multiple("litellm.llms.custom_httpx.http_handler", **options):
+        upstream.handlers[services.models[0]] = lose_machine
+        router = litellm.Router(create_model_list(services.models, upstream.url), plugins=[plugin], num_retries=1)
+        runner.run(asyncio.wait_for(router.acompletion("auto", MESSAGES, metadata=(metadata := {})), 45))
+    assert get_decision(metadata).model == services.models[1]

@@ -2,11 +2,9 @@
 
 import asyncio
 import contextlib
-import ctypes
 import itertools
 import socket
 import ssl
-import struct
 from random import Random
 from types import SimpleNamespace
 from unittest import mock
@@ -20,6 +18,7 @@ from fedrouter.http.client import ConnectError, HttpClient, TransferError
 from fedrouter.http.client.connection import ClientConnection
 from tests.support.connect_proxy import run_connect_proxy
 from tests.support.mock_upstream import run_mock_upstream
+from tests.support.sockets import drop_packets
 
 OK_REPLY = b"HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nok"
 # Tests wait for this to expire. It also limits connecting, which took over 1 s on busy cores.
@@ -214,12 +213,6 @@ def test_relay_gets_chunks_only_from_their_size_line(seed):
     assert asyncio.run(feed_reads()) == b"".join(contents) and relayed_chunks
 
 
-def drop_packets(server_socket):
-    """Attach a socket filter whose one instruction accepts 0 bytes of each packet."""
-    attach_filter_option, program = 26, ctypes.create_string_buffer(struct.pack("HBBI", 6, 0, 0, 0))
-    server_socket.setsockopt(socket.SOL_SOCKET, attach_filter_option, struct.pack("HP", 1, ctypes.addressof(program)))
-
-
 def test_call_fails_if_its_server_is_lost_but_not_if_it_is_slow(monkeypatch):
     """The slow server replies only after the other call, which began later, has failed."""
 
@@ -241,6 +234,6 @@ def test_call_fails_if_its_server_is_lost_but_not_if_it_is_slow(monkeypatch):
             slow_writer.close(), lost_writer.close(), await client.close()
 
     options = {socket.TCP_KEEPIDLE: 1, socket.TCP_KEEPINTVL: 1, socket.TCP_KEEPCNT: 2}
-    monkeypatch.setattr("fedrouter.http.client.client._PROBE_OPTIONS", options)
+    monkeypatch.setattr("fedrouter.http.client.client.PROBE_OPTIONS", options)
     writers = asyncio.Queue()
     uvloop.run(check())

@@ -18,7 +18,7 @@ _NEXT_ADDRESS_DELAY_SECONDS = 0.25
 # The transport writes a single buffer with less work, which pays for copying a body of this size.
 _MAX_COPIED_SIZE = 16 << 10
 # A server's kernel answers these probes however slow its reply is, so only a lost machine or link fails, after 60 s.
-_PROBE_OPTIONS = {socket.TCP_KEEPIDLE: 20, socket.TCP_KEEPINTVL: 5, socket.TCP_KEEPCNT: 8}
+PROBE_OPTIONS = {socket.TCP_KEEPIDLE: 20, socket.TCP_KEEPINTVL: 5, socket.TCP_KEEPCNT: 8}
 
 
 def encode_headers(headers: Mapping[str, str]) -> bytes:
@@ -69,7 +69,7 @@ class HttpClient:
         addresses = await loop.getaddrinfo(url.raw_host, url.port, type=socket.SOCK_STREAM)
         stream = await aiohappyeyeballs.start_connection(addresses, happy_eyeballs_delay=_NEXT_ADDRESS_DELAY_SECONDS)
         stream.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-        for option, value in _PROBE_OPTIONS.items():
+        for option, value in PROBE_OPTIONS.items():
             stream.setsockopt(socket.IPPROTO_TCP, option, value)
         handshake = _TunnelHandshake() if self._proxy is not None and self._url.scheme == "https" else None
         protocol = handshake or connection
