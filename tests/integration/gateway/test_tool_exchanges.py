@@ -16,6 +16,7 @@ from tests.support.gateway import clear_shared_memory, clear_volatile_state, cre
 from tests.support.mock_upstream import (
     create_messages_answer,
     create_responses_answer,
+    encode_typed_event,
     reply_with_answer,
     reply_with_error,
     reply_with_events,
@@ -113,6 +114,16 @@ def test_tool_exchange_keeps_its_model_when_a_lone_gateway_loses_its_disk(gatewa
     assert json.loads(upstream.requests[-1][1])[api.messages_field] == remove_suffix(messages, call_id)
     # OpenAI's IDs have 29 characters, and its API accepts 40.
     assert {len(text) for text in re.findall(rf"{call_id}\w*", json.dumps(messages))} == {40}
+
+
+def test_tool_call_that_no_event_has_announced_keeps_its_model_without_any_record(gateway, upstream, services):
+    reply, events = create_responses_answer(model := services.models[2], f"call_{uuid.uuid4().hex}")
+    call_event = encode_typed_event("response.output_item.done", output_index=1, item=reply["output"][1])
+    upstream.handlers[model] = reply_with_events(*events[:-1], call_event, 0.3, events[-1])
+    messages = start_exchange(gateway, RESPONSES_API, model, is_stream=True)
+    upstream.reset()
+    clear_shared_memory(gateway.data_directory)
+    assert fetch_model(gateway, RESPONSES_API, messages) == model
 
 
 @pytest.mark.parametrize("value", ["1", "bail_fr20270114"])

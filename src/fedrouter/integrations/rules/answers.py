@@ -267,6 +267,9 @@ class Answer(msgspec.Struct, eq=False):
             self.other_output_size += len(entry)
         elif event_type == "response.output_item.added" and isinstance(item := document.get("item"), dict):
             self._read_entry(item)
+        elif event_type == "response.output_item.done" and isinstance(item := document.get("item"), dict):
+            if isinstance(call_id := item.get("call_id"), str) and call_id not in self.call_ids:
+                self._read_entry(item)  # Some servers announce no item.
         elif event_type == "response.created" and isinstance(response := document.get("response"), dict):
             self.identifiers.append(response.get("id"))
         elif isinstance(message := document.get("message"), dict):
