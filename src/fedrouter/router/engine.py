@@ -1,6 +1,7 @@
 """Makes one process's decisions: from the node's active table, under its controls, recorded and counted."""
 
 import asyncio
+import contextlib
 import functools
 import itertools
 import logging
@@ -275,8 +276,8 @@ class DecisionEngine:
     def flush_batch(self, batch: BatchDecision) -> None:
         if batch.first_decision_id:
             self.flush_records(parse_decision_id(batch.first_decision_id)[1], len(batch.models))
-            if delay_seconds := self._batch_pacer.reserve_rows(len(batch.models)):
-                time.sleep(delay_seconds)
+            with contextlib.suppress(ValueError):  # Another thread has closed the node's state.
+                self._batch_pacer.wait_for_rows(len(batch.models), self._read_batch_rate)
 
     async def flush_decision_async(self, decision: Decision) -> Decision:
         await self.audit_writer.log.wait_until_finished(sequence := _get_sequence(decision))

@@ -78,3 +78,12 @@ def test_batch_at_a_low_rate_drains_at_a_later_higher_one(monkeypatch, rate, is_
     pacer.reserve_rows(50_000)
     pacer.set_rate(rate)
     assert pacer.is_behind() == is_behind
+
+
+@pytest.mark.parametrize(("rate", "expected_seconds"), [(1000, 24.5), (2048, 24.5), (20_480, 3.35), (0, 1)])
+def test_waiting_batch_drains_at_a_later_higher_rate(monkeypatch, rate, expected_seconds):
+    """The rate changes after 1 s."""
+    monkeypatch.setattr(pacing, "time", SimpleNamespace(monotonic=lambda: sum(delays), sleep=(delays := []).append))
+    (pacer := pacing.BatchPacer()).set_rate(2048)
+    pacer.wait_for_rows(51_200, lambda: pacer.set_rate(rate if sum(delays) >= 1 else 2048))
+    assert sum(delays) == pytest.approx(expected_seconds)

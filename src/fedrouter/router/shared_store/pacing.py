@@ -10,6 +10,7 @@ _RECOVERY_SHARE = 0.5
 # An upload starts each second, so without a backlog it takes less than this.
 _MAX_UPLOAD_SECONDS = 1.0
 _BURST_SECONDS, MAX_DELAY_SECONDS = 0.5, 2.0
+_RATE_CHECK_SECONDS = 0.25
 # The time of a smaller chunk is mostly that of its transaction.
 _MIN_CHUNK_ROW_COUNT = 1024
 # The weight of the earlier chunks in the measured rate, and the chunk that is assumed before the first.
@@ -82,6 +83,16 @@ class BatchPacer:
         now = time.monotonic()
         self._end_time = max(self._end_time, now) + row_count / rate if (rate := self.rate) else now
         return max(self._end_time - now - _BURST_SECONDS, 0.0)
+
+    def wait_for_rows(self, row_count: int, refresh_rate: Callable[[], None]) -> None:
+        """Sleep for the delay of `reserve_rows`, which shrinks as in `set_rate` if `refresh_rate` raises the rate."""
+        seconds, rate = self.reserve_rows(row_count), self.rate
+        while seconds > 0:
+            time.sleep(min(seconds, _RATE_CHECK_SECONDS))
+            refresh_rate()
+            seconds, old_rate, rate = seconds - _RATE_CHECK_SECONDS, rate, self.rate
+            if not 0 < rate <= old_rate:
+                seconds = seconds * old_rate / rate if rate else 0.0
 
     def is_behind(self) -> bool:
         """Whether a server must refuse batches, because a reply waits at most MAX_DELAY_SECONDS."""
