@@ -10,6 +10,6 @@ for another 15 s.
 **Fix.** After a node's first poll, the blend has its own thread. The download takes no lock, and has the 60 s of a table. Only an erasure's read needs the lock, and a node still reports an
 erasure only once it has the blend of that revision.
 
-**Cost.** One thread. Below about 1.5 Mbit/s such a blend still never arrives, and a start waits up to 60 s for it. Sending one to the store still has 20 s.
+**Cost.** One thread. Below about 1.5 Mbit/s such a blend still never arrives, and a start waits up to 60 s for it.
 
 **Test.** `test_download_of_a_blend_delays_neither_a_block_nor_the_next_blend`. The run over a real slow link needs root and `tc`, and is not part of CI.

@@ -22,6 +22,11 @@ Statement = tuple[str, tuple[object, ...]]
 ResultT = TypeVar("ResultT")
 
 
+def compute_lock_key(lock_name: str) -> int:
+    """Return the key of PostgreSQL's advisory lock."""
+    return int.from_bytes(lock_name.encode()) % (2**63 - 25)
+
+
 def format_assertion(condition: str, reason: str) -> str:
     """Return an expression for PostgreSQL that fails its transaction unless `condition` holds.
 

@@ -23,6 +23,7 @@ from fedrouter.database.interface import (
     SessionEndedError,
     Statement,
     StoreUnavailableError,
+    compute_lock_key,
     format_assertion,
 )
 from fedrouter.database.postgres_connections import Deadline, PrimaryConnector
@@ -73,7 +74,7 @@ def _get_settings(timeout_seconds: float) -> dict[str, str]:
 
 
 def _format_lock(lock: LockMode, lock_name: str) -> str:
-    return _LOCK_STATEMENTS[lock].format(key=int.from_bytes(lock_name.encode()) % (2**63 - 25))
+    return _LOCK_STATEMENTS[lock].format(key=compute_lock_key(lock_name))
 
 
 def _create_begin_statement(lock: LockMode, timeout_seconds: float, lock_name: str) -> str:

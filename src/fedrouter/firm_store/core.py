@@ -159,12 +159,12 @@ class FirmStore:
             database = cast("PostgresDatabase", self._database)
             if (script := target.create_script(database.engine, *args, **kwargs)) is not None:
                 timeout_seconds = _get_remaining_seconds(deadline)
-                if values := database.try_script(target.lock, timeout_seconds, target.topic.name, script.statements):
+                if values := database.try_script(target.lock, timeout_seconds, target.lock_name, script.statements):
                     return script.read_result(values)
         timeout_seconds = _get_remaining_seconds(deadline)
 
         def run_transaction() -> ResultT:
-            with self._database.begin_transaction(target.lock, timeout_seconds, target.topic.name) as connection:
+            with self._database.begin_transaction(target.lock, timeout_seconds, target.lock_name) as connection:
                 return target(connection, *args, **kwargs)
 
         try:

@@ -7,7 +7,13 @@ from typing import Concatenate, Generic, NamedTuple, ParamSpec, TypeVar
 from sqlalchemy import BigInteger, Connection, Engine, MetaData, Table, cast, extract, func, select
 from sqlalchemy.dialects import postgresql, sqlite
 
-from fedrouter.database.interface import LONG_TIMEOUT_SECONDS, SHORT_TIMEOUT_SECONDS, LockMode, Statement
+from fedrouter.database.interface import (
+    LONG_TIMEOUT_SECONDS,
+    SHORT_TIMEOUT_SECONDS,
+    LockMode,
+    Statement,
+    compute_lock_key,
+)
 from fedrouter.formats.federation import get_time_ms
 
 __all__ = ["LONG_TIMEOUT_SECONDS", "SHORT_TIMEOUT_SECONDS", "Procedure", "Script", "Topic", "create_insert"]
@@ -43,10 +49,15 @@ class Topic:
         return lambda step: self.upgrade_steps.append((version, step))
 
     def procedure(
-        self, lock: LockMode, timeout_seconds: float = SHORT_TIMEOUT_SECONDS
+        self, lock: LockMode, timeout_seconds: float = SHORT_TIMEOUT_SECONDS, lock_name: str = ""
     ) -> Callable[[Callable[Concatenate[Connection, Parameters], ResultT]], "Procedure[Parameters, ResultT]"]:
-        """Declare a function of a connection as one transaction under this topic's `lock`."""
-        return lambda function: Procedure(self, function, lock, timeout_seconds)
+        """Declare a function of a connection as one transaction under `lock`, by default of this topic."""
+        return lambda function: Procedure(self, function, lock, timeout_seconds, lock_name or self.name)
+
+    def acquire_lock(self, connection: Connection) -> None:
+        """Take this topic's exclusive lock in a procedure with another `lock_name`. SQLite has only one writer."""
+        if connection.dialect.name == "postgresql":
+            connection.execute(select(func.pg_advisory_xact_lock(cast(compute_lock_key(self.name), BigInteger))))
 
 
 class Script(NamedTuple, Generic[ResultT]):
@@ -68,6 +79,7 @@ class Procedure(Generic[Parameters, ResultT]):
     function: Callable[Concatenate[Connection, Parameters], ResultT]
     lock: LockMode
     timeout_seconds: float
+    lock_name: str
     create_script: Callable[Concatenate[Engine, Parameters], Script[ResultT] | None] | None = None
 
     def __call__(self, connection: Connection, /, *args: Parameters.args, **kwargs: Parameters.kwargs) -> ResultT:

@@ -19,7 +19,7 @@ from fedrouter.cluster.processes import send_signal
 from fedrouter.cluster.store.postmaster import find_server_processes
 from fedrouter.errors import AuthenticationError
 from fedrouter.firm_store import audit, transaction_size
-from fedrouter.firm_store.blend import get_blend_version
+from fedrouter.firm_store.blend import download_blend, get_blend_version
 from fedrouter.firm_store.controls import change_firm_blocks, wait_for_nodes
 from fedrouter.firm_store.core import StoreUnavailableError
 from fedrouter.firm_store.keys import change_keys, generate_key, save_keys
@@ -31,7 +31,7 @@ from fedrouter.router.erasure.blends import BlendStore
 from fedrouter.router.settings import NodeSettings
 from fedrouter.router.shared_store.audit import AuditUploader, StoredSegments
 from fedrouter.router.shared_store.audit_erasure import StoredAuditStore
-from fedrouter.router.shared_store.blend import BlendExchange, publish_blend
+from fedrouter.router.shared_store.blend import BlendExchange, StoredBlend, publish_blend
 from fedrouter.router.shared_store.tables import load_stored_table
 from fedrouter.router.state.key_copies import COPY_SUFFIX, save_key_copy
 from fedrouter.router.state.table_loader import load_served_table
@@ -153,6 +153,34 @@ def test_download_of_a_blend_delays_neither_a_block_nor_the_next_blend(publisher
         end_event.set()
         sqlalchemy.event.remove(sqlalchemy.Engine, "after_cursor_execute", receive_slowly)
     wait_until(lambda: router.table.blend_digest == blend.digest)
+
+
+def test_upload_of_a_blend_delays_no_erasure_and_no_other_blend(publisher, open_router, postgres_database_url):
+    """The slow upload then finds that it is outdated, and is repeated."""
+
+    def send_slowly(connection, cursor, statement, *_):
+        if statement.startswith("INSERT INTO blend") and threading.current_thread() is uploader:
+            start_event.set()
+            while not end_event.wait(0.2):
+                cursor.connection.execute("SELECT 1")
+
+    blend, start_event, end_event = create_blend(publisher.publish_table(1)), threading.Event(), threading.Event()
+    store = open_router(store_url=postgres_database_url).store
+    other_blend = create_empty_blend(blend.header.embedding_space)
+    uploader = threading.Thread(target=publish_blend, args=[store, blend])
+    sqlalchemy.event.listen(sqlalchemy.Engine, "after_cursor_execute", send_slowly)
+    try:
+        uploader.start()
+        assert start_event.wait(60)
+        assert StoredBlend(store).redact_records(ErasureEntry()) == 0
+        publish_blend(store, other_blend)
+        assert (other_version := store.run(get_blend_version)).digest == other_blend.digest
+    finally:
+        end_event.set()
+        uploader.join()
+        sqlalchemy.event.remove(sqlalchemy.Engine, "after_cursor_execute", send_slowly)
+    version, content = store.run(download_blend)
+    assert (version.digest, content) == (blend.digest, blend.to_bytes()) and version.revision > other_version.revision
 
 
 def test_paused_store_stops_neither_decisions_nor_a_restart(publisher, open_router, postgres_server):

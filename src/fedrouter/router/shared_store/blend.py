@@ -53,12 +53,12 @@ class StoredBlend:
         self._store, self._filter = store, row_filter or BlendFilter()
 
     def find_records(self, entry: ErasureEntry) -> StoreMatches:
-        content = self._store.run(blend_topic.load_blend)[1]
+        content = self._load_blend()[1]
         return StoreMatches(int(self._filter.find_rows(Blend.from_bytes(content), entry).sum()) if content else 0)
 
     def redact_records(self, entry: ErasureEntry) -> int:
         while True:
-            version, content = self._store.run(blend_topic.load_blend)
+            version, content = self._load_blend()
             if (
                 not content
                 or not (is_erased := self._filter.find_rows(blend := Blend.from_bytes(content), entry)).any()
@@ -66,6 +66,10 @@ class StoredBlend:
                 return 0
             if _try_replace(self._store, remove_rows(blend, is_erased), version, version.revision):
                 return int(is_erased.sum())
+
+    def _load_blend(self) -> tuple[BlendVersion, bytes]:
+        self._store.run(blend_topic.wait_for_writers)
+        return self._store.run(blend_topic.download_blend)
 
 
 class _Origin(msgspec.Struct, frozen=True):
