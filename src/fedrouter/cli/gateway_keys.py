@@ -137,7 +137,7 @@ def revoke_keys(
     store_url: StoreUrlOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Revoke keys for good. Their requests in progress finish. Exit with 75 if a node cannot reach the firm store."""
+    """Revoke keys for good. Their calls in progress finish. Exit with 75 if a node cannot reach the firm store."""
     _change_keys(store_url, data_directory, key_ids, users, {"is_revoked": True}, as_json)
 
 

@@ -71,8 +71,10 @@ class BudgetedChoice(ModelChoice):
         )
 
     def _compute_amounts(self, profile: RequestProfile) -> tuple[float, bool, float, float]:
-        """Return `max_cost`, `is_unknown`, `min_amount` and `input_amount` of a Reservation for any capable model."""
+        """Return `max_cost`, `is_unknown`, `min_amount` and `input_amount` of a Reservation for any remaining model."""
         pool, models, usage = self._pool, self._capable_models, self._owner.usage
+        if tried_models := self.refusals_by_model:
+            models = tuple(name for name in models if name not in tried_models or name in self._spare_endpoints)
         unpriced_models = tuple(itertools.filterfalse(pool.tariffs.__contains__, models))
         unknown_costs = [pool.mean_costs[name] for name in unpriced_models if not self._has_known_cost(name)]
         unlimited_models = unpriced_models if profile.max_output_tokens else models

@@ -24,10 +24,10 @@ from fedrouter.integrations.rules.conversations import (
     compute_cache_saving,
     should_hold_model,
 )
-from fedrouter.integrations.rules.providers import AllowedProviders, ModelEndpoint, select_endpoints
+from fedrouter.integrations.rules.providers import AllowedProviders, ClientRules, ModelEndpoint, select_endpoints
 from fedrouter.integrations.rules.request_fields import NO_FIELD_USE, FieldUse
 from fedrouter.integrations.rules.request_profile import RequestProfile
-from fedrouter.integrations.rules.restrictions import has_restriction
+from fedrouter.integrations.rules.restrictions import has_restriction, narrow_models
 from fedrouter.integrations.text_router import TextRouter
 from fedrouter.policy.decision import (
     MAX_COST_WEIGHT,
@@ -61,21 +61,23 @@ class ModelChoice:
     """The rules act only through a decision's parameters, such as `allowed_models`, so the audit log replays it.
 
     `restrictions` are the options of the caller and its key, before a named model or a group narrows them.
-    `find_field_use` is called only for a restricted request.
+    `find_field_use` is called only for a restricted request. `get_granted_models` returns those that the caller's key
+    allows now, or None for all. It raises FedRouterError once the key is revoked.
     """
 
     __slots__ = (
         "_allowed_providers", "_capable_models", "_cost_weight", "_decision_time", "_may_add_model", "_options",
         "_owner", "_pool", "_preferences", "_probe_times_by_scope", "_reasons", "_rejected_preferences", "_rule_state",
-        "_space", "_spare_endpoints", "_tried_domains", "find_field_use", "inline_embedder", "is_last_model",
-        "previous_turn", "profile", "query", "refusal_scope", "refusals_by_model", "restrictions",
+        "_space", "_spare_endpoints", "_tried_domains", "find_field_use", "get_granted_models", "inline_embedder",
+        "is_last_model", "previous_turn", "profile", "query", "refusal_scope", "refusals_by_model", "restrictions",
     )  # fmt: skip
 
     find_field_use: Callable[[], FieldUse]
+    get_granted_models: Callable[[], tuple[str, ...] | None]
     _pool: ModelPool
     # As of the latest selection of models, which used `_rule_state`.
     _allowed_providers: AllowedProviders
-    _rule_state: tuple[object, frozenset[str]]
+    _rule_state: tuple[object, frozenset[str], tuple[str, ...] | None]
     _capable_models: tuple[str, ...]
     _probe_times_by_scope: ProbeTimes
     _decision_time: float
@@ -84,7 +86,7 @@ class ModelChoice:
         self._owner, self._may_add_model, self.restrictions = owner, True, options
         # The failure domains of the attempts that were not refused, and whether only one more model may be tried.
         self._tried_domains: tuple[str, ...] = ()
-        self.is_last_model = False
+        self.is_last_model, self.get_granted_models = False, _grant_all_models
         self.previous_turn: PreviousTurn | None = None
         # It holds the text until that is embedded, and then the embedding, which belongs to `_space`.
         self.query = Query(options)
@@ -129,8 +131,14 @@ class ModelChoice:
     def may_probe(self) -> bool:
         return any(min(times.values()) <= self._decision_time for times in self._probe_times_by_scope.values())
 
+    def _get_rule_state(self) -> tuple[ClientRules, frozenset[str], tuple[str, ...] | None]:
+        return self._owner.client_rules, self._owner.node.excluded_models, self.get_granted_models()
+
     def _select_models(self, pool: ModelPool) -> None:
-        rules, excluded_models = self._rule_state = self._owner.client_rules, self._owner.node.excluded_models
+        rules, excluded_models, granted_models = self._rule_state = self._get_rule_state()
+        if granted_models is not None:
+            self._options = narrow_models(self._options, granted_models)
+            self.restrictions = narrow_models(self.restrictions, granted_models)
         self._pool, self._allowed_providers = pool, rules.find_providers(self._options.client)
         models: Collection[str] | None = self._options.allowed_models
         if self.is_restricted() and (use := self.find_field_use()) is not NO_FIELD_USE:
@@ -171,7 +179,7 @@ class ModelChoice:
 
     def _get_options(self, table: RoutingTable) -> RouteOptions:
         owner = self._owner
-        if table is not self._pool.table or self._rule_state != (owner.client_rules, owner.node.excluded_models):
+        if table is not self._pool.table or self._rule_state != self._get_rule_state():
             if table.embedding_space != self._space:
                 raise EmbeddingSpaceError("the embedding space changed during the request")
             self._select_models(owner.get_pool(table))
@@ -303,6 +311,18 @@ class ModelChoice:
         if preference.max_quality_loss is not None:
             options = replace(options, max_quality_loss=preference.max_quality_loss)
         return annotate_options(options, preference.reasons) if preference.reasons else options
+
+
+def is_model_granted(get_granted_models: Callable[[], Collection[str] | None], model: str) -> bool:
+    """Return False for a revoked key."""
+    try:
+        return (models := get_granted_models()) is None or model in models
+    except FedRouterError:
+        return False
+
+
+def _grant_all_models() -> None:
+    return None
 
 
 @functools.lru_cache(256)

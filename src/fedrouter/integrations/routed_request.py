@@ -16,6 +16,7 @@ from fedrouter.integrations.budgeted_choice import BudgetedChoice
 from fedrouter.integrations.conversation_index import compute_owner
 from fedrouter.integrations.decision_group import embed_texts
 from fedrouter.integrations.messages import DecisionReport
+from fedrouter.integrations.model_choice import is_model_granted
 from fedrouter.integrations.rules.answers import Answer
 from fedrouter.integrations.rules.apis import RESPONSES_API, Api
 from fedrouter.integrations.rules.capabilities import (
@@ -197,13 +198,19 @@ class RoutedRequest(BudgetedChoice):
                 likely_amount = self._restrict_to_budget(budget_error := error)
                 continue
             except BaseException as error:
+                if self._attempt is not None:  # It was not sent, so a later attempt may use its endpoint.
+                    self._restore_endpoint(self._attempt[0].model, self._attempt[-1])
                 self._cancel_attempt()
                 if budget_error is not None and isinstance(error, NoEligibleModelError):
                     raise budget_error from None
                 raise
-            if self._attempt is not None and self._is_allowed(self._attempt[-1].provider):
+            if (
+                self._attempt is not None
+                and self._is_allowed(self._attempt[-1].provider)
+                and is_model_granted(self.get_granted_models, self._attempt[0].model)
+            ):
                 break
-            # A table of another embedding space has come into force, or the client's providers have changed.
+            # A table of another embedding space has come into force, or the client's providers or the key have changed.
             self._cancel_attempt()
         report, probed_scopes, estimate, tariff, endpoint = self._attempt
         call = owner.stalls.start_call(endpoint.name, "stream" in self.profile.features, owner.clock.get_time())
@@ -302,8 +309,10 @@ class RoutedRequest(BudgetedChoice):
 
     def allow_repeat(self, attempt: Attempt) -> None:
         """In place of `record_failure`, if the next attempt may go to the same endpoint."""
-        model = attempt.decision.model
-        self._spare_endpoints[model] = [attempt.endpoint, *self._spare_endpoints.pop(model, ())]
+        self._restore_endpoint(attempt.decision.model, attempt.endpoint)
+
+    def _restore_endpoint(self, model: str, endpoint: ModelEndpoint) -> None:
+        self._spare_endpoints[model] = [endpoint, *self._spare_endpoints.pop(model, ())]
 
     def record_overdue_call(self, attempt: Attempt) -> None:
         """Count a call that ends without content as a failure, if it had stalled and no check has noticed."""

@@ -1,5 +1,6 @@
 """Keys of users and teams, labels from headers, and the providers that a client allows."""
 
+import asyncio
 import contextlib
 import json
 import re
@@ -24,7 +25,13 @@ from tests.support.gateway import (
     run_gateway,
     write_gateway_config,
 )
-from tests.support.mock_upstream import create_chat_answer, reply_with_error, reply_with_events, reply_with_json
+from tests.support.mock_upstream import (
+    create_chat_answer,
+    reply_with_answer,
+    reply_with_error,
+    reply_with_events,
+    reply_with_json,
+)
 
 BODY = {"model": "auto", "messages": [{"role": "user", "content": "Draft a lease"}]}
 
@@ -329,6 +336,54 @@ def test_clients_providers_bind_a_hedge(services, gateway, upstream):
     with ThreadPoolExecutor() as executor:
         assert list(executor.map(read_stream, range(3))) == ["local"] * 3
     assert set(upstream.requested_models) == {"second-local", services.models[2]}
+
+
+@pytest.mark.parametrize("limit", ["--monthly-budget=10", "--tokens-per-minute=1000"])
+@pytest.mark.parametrize("is_revoked", [False, True])
+def test_waiting_request_follows_a_change_of_its_key(services, gateway, upstream, limit, is_revoked):
+    """Each request reserves most of the budget, or a third of the rate limit."""
+
+    async def reply_after_the_change(request, fields):
+        await asyncio.to_thread(change_event.wait, 120)
+        return await reply_with_answer()(request, fields)
+
+    def list_models():
+        reply = gateway.http.get("/v1/models", headers={"authorization": f"Bearer {key['key']}"})
+        return [entry["id"] for entry in reply.json().get("data", ())]
+
+    key, change_event, (old_model, _, model, _) = (
+        add_key(gateway, "--user=wait", limit),
+        threading.Event(),
+        services.models,
+    )
+    upstream.handlers[old_model], call_count = reply_after_the_change, 1 if "budget" in limit else 3
+    with ThreadPoolExecutor(6) as executor:
+        futures = [executor.submit(send_request, gateway, key, max_tokens=2000) for _ in range(6)]
+        wait_until(lambda: len(upstream.requests) >= call_count)
+        run_key_command(gateway, *(["revoke"] if is_revoked else ["set", f"--allowed-models={model}"]), key["key_id"])
+        wait_until(lambda: old_model not in list_models())
+        sent_models = upstream.requested_models
+        change_event.set()
+    waiting_count = len(futures) - len(sent_models)
+    assert waiting_count and upstream.requested_models == sent_models + [model] * waiting_count * (not is_revoked)
+    assert sum(future.result().status_code == 401 for future in futures) == waiting_count * is_revoked
+
+
+def test_request_falls_back_at_the_timeout_if_the_budget_has_refused_its_hedge(services, upstream, tmp_path):
+    """Three hanging calls hold the budget. A hedge waits 5 s for it, in place of 60."""
+    prices = {"input_price": 0, "output_price": 1000, "timeout_seconds": 12}
+    upstreams = dict.fromkeys(services.models, {"base_url": upstream.url} | prices)
+    text = format_toml(SETTINGS | {"embedder": services.embedder, "upstreams": upstreams, "monthly_budget": 3.5})
+    (tmp_path / "sitecustomize.py").write_text(
+        "from fedrouter.integrations.usage import recorder\nrecorder._ADMISSION_TIMEOUT_SECONDS = 5"
+    )
+    environment = {"PYTHONPATH": str(tmp_path)}
+    with run_gateway(tmp_path, services.federation, text, environment=environment) as gateway:
+        create_completion(gateway, max_tokens=1000)  # The gateway learns the endpoint's latency.
+        upstream.handlers[services.models[0]] = reply_with_events(threading.Event())
+        with ThreadPoolExecutor() as executor:
+            models = list(executor.map(lambda _: create_completion(gateway, max_tokens=1000).model, range(3)))
+    assert models == [services.models[1]] * 3
 
 
 def test_hosted_embedder_gets_no_text_of_a_client_that_does_not_allow_it(gateway, upstream):

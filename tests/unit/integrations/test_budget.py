@@ -169,7 +169,8 @@ def test_one_failed_renewal_is_no_outage(firm_store, tmp_path, monkeypatch, fail
         writer.may_lease = True
         writer.leases.set_limits({"firm": 1})
         monkeypatch.setattr(leases.renew_leases, "function", fail := mock.Mock(side_effect=StoreUnavailableError("")))
-        wait_until(lambda: writer.commit_now() or fail.call_count >= failure_count)
+        # Other tests of this process may have left writers that renew too.
+        wait_until(lambda: writer.commit_now() or str(fail.call_args_list).count(writer.writer_id) >= failure_count)
         assert writer.can_renew() == can_renew
 
 

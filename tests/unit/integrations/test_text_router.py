@@ -129,9 +129,11 @@ def open_text_router(publisher, open_router):
     def open_function(price, **keywords):
         publisher.publish_table(1, models=["a", "b", "c"], embedder=get_test_spec())
         models = dict.fromkeys("abc", ModelSettings(input_price=price, output_price=price))
-        return TextRouter(open_router(**keywords), None, models, RoutingSettings())
+        text_router = TextRouter(open_router(**keywords), None, models, RoutingSettings())
+        return stack.enter_context(contextlib.closing(text_router))
 
-    return open_function
+    with contextlib.ExitStack() as stack:
+        yield open_function
 
 
 def start_turn(text_router, messages, identifiers=(), may_impose_limit=False, **options):
@@ -232,6 +234,28 @@ def test_imposed_limit_follows_the_length_of_recent_answers(open_text_router):
     (text_router := open_text_router(1)).usage.set_firm_budget(0.5)
     start_turn(text_router, MESSAGES)
     assert [record_answers(*entry) for entry in ((12_288, 1), (12_288, 2), (1, 120))] == [16_384, 24_576, 8192]
+
+
+def test_fallback_reserves_nothing_for_the_model_that_it_leaves(open_text_router):
+    """The first call stays open, as beside a hedge, and holds half of the budget."""
+    models = {name: ModelSettings(input_price=price, output_price=price) for name, price in (("a", 0.1), ("b", 10))}
+    text_router = open_text_router(1)
+    endpoints = {name: text_router.endpoints_by_model[name] for name in models}
+    text_router.apply_settings(models, RoutingSettings(monthly_budget=2, cost_weight=1e6), endpoints)
+    routing, attempt = start_turn(text_router, MESSAGES, explore=False)
+    with mock.patch.object(recorder_module, "_ADMISSION_TIMEOUT_SECONDS", 1):
+        assert (attempt.decision.model, asyncio.run(routing.start_attempt(MESSAGES)).decision.model) == ("b", "a")
+
+
+def test_attempt_whose_records_cannot_be_flushed_uses_up_no_model(open_text_router):
+    text_router = open_text_router(1)
+    routing = RoutedRequest(text_router, CHAT_API, {"messages": MESSAGES}, RouteOptions(allowed_models=("a",)))
+    with (
+        mock.patch.object(text_router.node, "flush_decisions_async", side_effect=RetryLaterError("stalled")),
+        pytest.raises(RetryLaterError),
+    ):
+        asyncio.run(routing.start_attempt(MESSAGES))
+    assert asyncio.run(routing.start_attempt(MESSAGES)).decision.model == "a"
 
 
 def test_call_of_a_cheap_model_gets_no_limit_for_the_bound_of_an_expensive_one(open_text_router):

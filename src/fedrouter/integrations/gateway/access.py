@@ -77,6 +77,9 @@ class AccessControl:
             raise AuthorizationError(f"this key has role={grant.role}, and the path needs {expected}")
         return grant
 
+    def get_allowed_models(self, digest: str) -> tuple[str, ...] | None:
+        return self.get_grant(digest, "caller").allowed_models
+
     def set_teams(self, teams: Mapping[str, Limits]) -> None:
         self._teams, self._team_names = teams, {canonicalize_label(name): name for name in teams}
         self._create_grants()

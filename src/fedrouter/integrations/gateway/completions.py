@@ -9,7 +9,7 @@ from typing import Protocol, cast
 
 import msgspec
 
-from fedrouter.errors import FedRouterError
+from fedrouter.errors import FedRouterError, RetryLaterError
 from fedrouter.formats.identifiers import get_short_decision_id
 from fedrouter.formats.usage import UsageRecord
 from fedrouter.http.client import TransferError, encode_headers
@@ -50,6 +50,7 @@ _WATCH_INTERVAL_SECONDS = 0.1
 _DEADLINE_CHECK_SECONDS_PER_CALL = 0.001
 # Per interval, so that a backlog leaves time for new requests.
 _MAX_NEW_HEDGE_COUNT = 100
+_HEDGE_RETRY_SECONDS = 1.0
 _TOKEN_COUNT_SUFFIX = TOKEN_COUNT_PATH.encode()
 _DECISION_PREFIX = f',"{FIELD_NAME}":'.encode()
 
@@ -64,6 +65,7 @@ class FinishedExchange(msgspec.Struct, frozen=True):
     answer: Answer
     usage: UsageRecord
     decision: DecisionReport
+    get_granted_models: Callable[[], tuple[str, ...] | None]
 
 
 class Grader(Protocol):
@@ -105,7 +107,7 @@ class CompletionService:
     ) -> None:
         self._router, self._metrics, self._rate_limiter = router, metrics, access.rate_limiter
         self._get_grant, self._count_error, self._refusal = access.get_grant, metrics.request_counters.count_error, b""
-        self._admission = Admission(0, 0)
+        self._get_allowed_models, self._admission = access.get_allowed_models, Admission(0, 0)
         self.apply_config(config)
         # Those that have yet to produce content, and those whose stream is being forwarded.
         self._calls: dict[_Call, None] = {}
@@ -128,13 +130,13 @@ class CompletionService:
         if self._admission.is_shedding:
             self._count_error(503)
             return connection.write(self._refusal)
-        grant = self._get_grant(digest, "caller")
+        self._get_grant(digest, "caller")
         if (cause := self._admission.find_refusal(len(body))) is not None:
             self._count_error(503)
             self._refusal = encode_overload_reply(cause, int(time.time()))
             return connection.write(self._refusal)
         ticket = self._admission.admit_request(len(body))
-        task = connection.reply_from_task(self._serve_request(api, fields, grant, connection, head, body, ticket))
+        task = connection.reply_from_task(self._serve_request(api, fields, digest, connection, head, body, ticket))
         # A task that is cancelled before its first step runs no `finally`.
         task.add_done_callback(functools.partial(self._end_request, ticket))
 
@@ -151,19 +153,20 @@ class CompletionService:
             _clear_frames(error)
 
     async def _serve_request(
-        self, api: Api, fields: HeadFields, grant: Grant, connection: HttpConnection, head: RequestHead, body: bytes,
+        self, api: Api, fields: HeadFields, digest: str, connection: HttpConnection, head: RequestHead, body: bytes,
         ticket: Ticket,
     ) -> bytes:  # fmt: skip
         if ticket.turn is not None:
             await ticket.turn
         else:
             await self._wait_for_batch()
+        grant = self._get_grant(digest, "caller")  # It may have changed during the wait.
         request, body = decode_request(api, fields.header_lines, body), b""
         request = restrict_request(request, fields, grant, self.config)
         if head.path.endswith(_TOKEN_COUNT_SUFFIX):
             self._rate_limiter.admit_request(grant.rate_limits)
-            return await count_tokens(request, functools.partial(self._start_routing, request, grant, False))
-        routing = self._start_routing(request, grant)
+            return await count_tokens(request, functools.partial(self._start_routing, request, grant, digest, False))
+        routing = self._start_routing(request, grant, digest)
         routing.is_retry = fields.is_retry
         if api is not MESSAGES_API:  # That API requires a limit.
             routing.may_impose_limit = functools.partial(is_repeatable, request.fields)
@@ -177,7 +180,9 @@ class CompletionService:
         finally:
             self._rate_limiter.settle_request(grant.rate_limits, amounts, routing.profile, routing.records)
 
-    def _start_routing(self, request: ModelRequest, grant: Grant, is_completion: bool = True) -> RoutedRequest:
+    def _start_routing(
+        self, request: ModelRequest, grant: Grant, digest: str, is_completion: bool = True
+    ) -> RoutedRequest:
         settings, options, is_named = self.config.settings, request.options, request.model != AUTO_MODEL
         create_routing: Callable[..., RoutedRequest] = RoutedRequest
         if settings.shadow and is_completion:
@@ -190,6 +195,7 @@ class CompletionService:
             create_routing = functools.partial(HoldoutRequest, str(settings.baseline_model), settings.holdout_share)
         routing = create_routing(self._router, request.api, request.fields, options, request.header_lines, grant.caller)
         routing.restrictions = request.options
+        routing.get_granted_models = functools.partial(self._get_allowed_models, digest)
         return routing
 
     async def _answer_request(self, exchange: _Exchange, ticket: Ticket) -> bytes:
@@ -280,7 +286,8 @@ class CompletionService:
                 self._end_call(call, Outcome.CANCELLED)  # The hedge has already closed it.
             if call.hedge is not None:
                 try:
-                    return await call.hedge
+                    if (other_call := await call.hedge) is not None:
+                        return other_call
                 except asyncio.CancelledError:
                     self._cancel_hedge(call)
                     raise
@@ -306,6 +313,8 @@ class CompletionService:
     async def _start_unlimited_repeat(self, call: _Call, is_billed: bool) -> Attempt | None:
         """Without an attempt, the cause becomes the request's last failure."""
         exchange = call.exchange
+        if call.hedge is not None:  # It is cancelled, but may not have released its attempt yet.
+            await asyncio.wait([call.hedge])
         exchange.routing.allow_unlimited_repeat(call.attempt)
         try:
             return await exchange.routing.start_attempt(exchange.request.messages)
@@ -316,17 +325,21 @@ class CompletionService:
             _clear_frames(error)
             return None
 
-    async def _start_fallback(self, exchange: _Exchange) -> Attempt | None:
+    async def _start_fallback(self, exchange: _Exchange, stalled_call: _Call | None = None) -> Attempt | None:
+        """After a temporary refusal, as by a budget's reservations, this tries again while `stalled_call` is open."""
         routing = exchange.routing
-        remaining_count = self.config.settings.max_attempts - routing.count_attempts()
-        may_add_model, routing.is_last_model = remaining_count > 0, remaining_count == 1
-        if self._is_interrupting or not (may_add_model or routing.has_spare_endpoint()):
-            return None
-        try:
-            return await routing.start_attempt(exchange.request.messages, may_add_model)
-        except FedRouterError as error:
-            _clear_frames(error)
-            return None
+        while True:
+            remaining_count = self.config.settings.max_attempts - routing.count_attempts()
+            may_add_model, routing.is_last_model = remaining_count > 0, remaining_count == 1
+            if self._is_interrupting or not (may_add_model or routing.has_spare_endpoint()):
+                return None
+            try:
+                return await routing.start_attempt(exchange.request.messages, may_add_model)
+            except FedRouterError as error:
+                _clear_frames(error)
+                if stalled_call not in self._calls or not isinstance(error, RetryLaterError):
+                    return None
+            await asyncio.sleep(_HEDGE_RETRY_SECONDS)
 
     def _watch_calls(self) -> None:
         """Enforce the deadlines, and hedge stalled calls, oldest first."""
@@ -353,7 +366,8 @@ class CompletionService:
             call.is_waiting, call.hedge = False, self._loop.create_task(self._hedge_call(call))
 
     async def _hedge_call(self, stalled_call: _Call) -> _Call | None:
-        call = await self._find_answer(stalled_call.exchange, await self._start_fallback(stalled_call.exchange))
+        exchange = stalled_call.exchange
+        call = await self._find_answer(exchange, await self._start_fallback(exchange, stalled_call))
         if call is not None:
             stalled_call.upstream.close()
         return call
@@ -430,7 +444,10 @@ class CompletionService:
             routing.record_success(call.attempt)
             if call.is_sampled and self.grader is not None:
                 request, decision = call.exchange.request, call.attempt.decision
-                self.grader.start_grading(FinishedExchange(request, routing.profile, answer, usage, decision))
+                exchange = FinishedExchange(
+                    request, routing.profile, answer, usage, decision, routing.get_granted_models
+                )
+                self.grader.start_grading(exchange)
 
     def _end_call(self, call: _Call, outcome: Outcome, may_be_billed: bool = True) -> None:
         is_sent = call.upstream.has_connected()

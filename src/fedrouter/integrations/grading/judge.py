@@ -36,6 +36,7 @@ from fedrouter.integrations.gateway.upstream import UpstreamError
 from fedrouter.integrations.grading.caller import ModelCaller, TextWithheldError
 from fedrouter.integrations.grading.restrictions import NodeRestrictionSource
 from fedrouter.integrations.messages import DecisionReport
+from fedrouter.integrations.model_choice import is_model_granted
 from fedrouter.integrations.rules import grades
 from fedrouter.integrations.rules.answers import Answer
 from fedrouter.integrations.rules.apis import CHAT_API
@@ -145,6 +146,7 @@ class Judge:
         return (
             exchange.request.model in (AUTO_MODEL, model)
             and (options.allowed_models is None or model in options.allowed_models)
+            and is_model_granted(exchange.get_granted_models, model)
             and model not in blocked_models
             and is_log_current
             and not _is_erased(exchange, erased_set)
