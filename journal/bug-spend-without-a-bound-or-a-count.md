@@ -22,6 +22,20 @@ bills 40,000. Up to the cancellation, both have sent the same bytes, so any reco
 
 The record is marked as an estimate, and the report counts those.
 
+## Other estimates, against real tokenizers
+
+`python -m benchmarks.alternatives.cancelled_input_counts` divides each estimate by the counts of three tokenizers, of OpenAI, Anthropic and DeepSeek. The texts are generated.
+
+| Text | Four bytes for a token, as now | A token for each digit | The ratio of an earlier call, here the contract | A token for each byte |
+|---|---|---|---|---|
+| A contract | 1.21 to 1.27 | 1.27 to 1.33 | 1.00 | 4.85 to 5.07 |
+| A table of invoices | 0.50 to 0.52 | 1.33 to 1.38 | 0.39 to 0.43 | 1.99 to 2.06 |
+| Digits | 0.75 to 2.50 | 3.00 to 10.00 | 0.59 to 2.06 | 3.00 to 10.00 |
+| Base64 | 0.36 to 0.37 | 0.53 to 0.54 | 0.28 to 0.29 | 1.42 to 1.46 |
+
+A ratio that is learned from the provider's earlier counts is worse than four bytes wherever the text differs. A token for each digit would pass the test, but leaves base64, files and
+hidden reasoning too low, and needs a pass over every prompt, because the record precedes the call. Only a token for each byte is never too low, and it overstates prose five times. None was adopted.
+
 ## Verdict of a second model, which did not write this
 
 Not agreed, so it stays a known issue.
