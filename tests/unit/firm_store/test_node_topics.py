@@ -34,7 +34,10 @@ def test_writers_that_lack_an_erasure_store_nothing(firm_store):
     firm_store.run(add_erasures, [create_erasure_entry({"client": ["Roe"]})])
     assert append_chunk(firm_store, b"query", 5) is None
     assert not firm_store.run(blend.replace_blend, "digest", b"rows", blend.BlendVersion(), 0)
-    assert (firm_store.run(audit.load_segment, "segment"), firm_store.run(blend.load_blend)) == (None, ((None, 0), b""))
+    assert (firm_store.run(audit.load_segment, "segment"), firm_store.run(blend.download_blend)) == (
+        None,
+        ((None, 0), b""),
+    )
     assert append_chunk(firm_store, b"query", 5, erasure_count=1).size == 5
     assert firm_store.run(blend.replace_blend, "digest", b"rows", blend.BlendVersion(), 1)
     assert not firm_store.run(blend.replace_blend, "late", b"old rows", blend.BlendVersion(), 1)
