@@ -10,6 +10,6 @@ ledger's query. The ledger's was now of the text without that punctuation.
 
 **Fix.** The attempt was undone, because this leak was the worse one. Embedding the erased texts again at the erasure would have helped with neither deleted rows nor the double upload.
 
-**Cost.** The other leak is open again.
+**Cost.** The other leak was open again, until it got a fix that changes no vector.
 
 **Test.** `test_vector_of_an_erased_text_is_recognized_despite_the_punctuation_of_its_names`.

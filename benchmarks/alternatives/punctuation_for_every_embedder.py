@@ -1,6 +1,6 @@
 """Removes the punctuation of names for the default embedder too.
 
-This closes one leak and opens a worse one, as the two tests show. See
+An erasure then misses the records of vectors, as the test shows. See
 journal/bug-default-embedder-counts-name-punctuation.md.
 """
 
@@ -12,10 +12,7 @@ from fedrouter.client.vocabulary.name_punctuation import remove_name_punctuation
 from fedrouter.client.vocabulary.word_list import WordList
 from fedrouter.embedders.words import FilteredTexts, join_texts
 
-TEST_NAMES = [
-    "tests/unit/vocabulary/test_parties.py::test_one_question_about_many_parties_fills_no_floor_with_the_default_embedder",
-    "tests/unit/client/test_vector_records.py",
-]
+TEST_PATH = "tests/unit/client/test_vector_records.py"
 
 
 def main():
@@ -27,7 +24,7 @@ def main():
         return FilteredTexts(*join_texts(texts), filtered.notes)
 
     with mock.patch.object(WordList, "filter_into_bytes", filter_words_and_punctuation):
-        pytest.main(["-v", "--runxfail", "--tb=no", *TEST_NAMES])
+        pytest.main(["-v", "--tb=no", TEST_PATH])
 
 
 if __name__ == "__main__":

@@ -58,6 +58,7 @@ class LogBatch:
     # [n]; only for a ledger from before the name filter, for a row that has only a part of its text.
     is_excerpt: NDArray[np.bool_] | None = None
     task_hashes: NDArray[np.uint32] | None = None  # [n]; from `hash_task`.
+    word_digests: NDArray[np.uint32] | None = None  # [n]; from `compute_word_digests`, or 0.
 
 
 class ExcludedQueries(NamedTuple):

@@ -134,7 +134,7 @@ def test_migration_runs_once_and_keeps_each_erasure(tmp_path, release):
     for _ in range(2):
         with store.hold_lock():
             contents.append(store.ledger_path.read_bytes())
-    assert contents[0] == contents[1] and contents[0].startswith(b"FRLEDGER\x08\0")
+    assert contents[0] == contents[1] and contents[0].startswith(b"FRLEDGER\x09\0")
     assert ErasedSet(store.erasure_log.read_entries()).has_labels(parse_labels("ACME", None))
     with store.hold_lock(), store.update_ledger() as ledger:
         # Only a ledger with version 3 or 4 tells a suspected duplicate from an erased query.

@@ -114,3 +114,15 @@ def test_ledger_of_format_version_7_keeps_its_sums_and_holds_added_rows(tmp_path
     summary = summarize_log(first_rows + added_rows, state_directory=tmp_path, **options)
     assert (summary.ledger_sequence, summary.sizes.sum(), summary.counts.sum()) == (3, 60, 77)
     assert sum(count for _, count in list_pending_holds(LedgerStore(tmp_path).load_header())) == 90
+
+
+def test_ledger_of_format_version_8_keeps_its_sums(tmp_path):
+    """It has released the first 90 rows twice."""
+    shutil.copytree(Path(__file__).parents[2] / "fixtures" / "ledger-v8", tmp_path, dirs_exist_ok=True)
+    first_rows, added_rows = (create_rows(90, seed, [0], ["small"], dimension=16) for seed in (0, 1))
+    options = {"firm_id": "firm", "models": ["small"], "embedding_space": EmbeddingSpace(dimension=16)}
+    options |= {"state_directory": tmp_path, "settings": ReleaseSettings(append_only=True)}
+    summary = summarize_log(first_rows, **options)
+    assert (summary.ledger_sequence, summary.sizes.sum(), summary.counts.sum()) == (3, 90, 90)
+    assert summary.centroids.sum() == pytest.approx(-0.6791848)
+    assert summarize_log(first_rows + added_rows, **options).counts.sum() > 160

@@ -95,7 +95,6 @@ def test_punctuation_of_names_and_case_numbers_does_not_tell_texts_apart(tmp_pat
     assert set(inputs) == {"Did breach the tenant's lease in case 0?"}
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="known issue: its vectors keep the punctuation")
 def test_one_question_about_many_parties_fills_no_floor_with_the_default_embedder(tmp_path):
     names = "Gallagher", "O'Brien", "Smith-Jones", "J. R. Ewing", "Dewey, Cheatem & Howe", "Zurich/Munich", "Roe, Jr."
     cases = itertools.product(names, names, ("1:24-cv-01234-JSR", "2041", "17/2024", "[2023] EWHC 12"))

@@ -174,4 +174,4 @@ def _append_random_signatures(signatures: GrowableArray, count: int) -> None:
 def _append_barred_queries(ledger: Ledger) -> None:
     """Add a query without rows for each new signature."""
     new_queries = ledger.queries.extend(ledger.signatures.count - ledger.queries.count)
-    new_queries[:] = (NO_INDEX, NO_INDEX, NO_INDEX, 0, WithholdReason.LEDGER_RESET, False)
+    new_queries[:] = (NO_INDEX, NO_INDEX, NO_INDEX, 0, WithholdReason.LEDGER_RESET, False, 0)

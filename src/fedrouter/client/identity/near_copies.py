@@ -2,8 +2,8 @@
 
 The query index merges rows from about cosine 0.999 on. Copies with more noise stay separate queries, but only
 members that are far from each other count toward a floor, and in a cell a member and its copies without a text
-have at most two votes. Anonymous queries must be farther apart, and their further copies are held. See
-journal/query-identity.md.
+have at most two votes. Anonymous queries must be farther apart, and their further copies are held. Queries
+with one `word_digest` are copies at any distance. See journal/query-identity.md.
 """
 
 import numpy as np
@@ -66,14 +66,19 @@ def compute_anonymous_distances(signatures: Array, origin: Array) -> Array:
 
 @njit(cache=True, nogil=True, fastmath=True)
 def find_group_copies(
-    rows: Array, signatures: Array, is_anonymous: Array, max_distance: int, min_size: int, is_copy: Array
-) -> int:
+    rows: Array, signatures: Array, word_digests: Array, is_anonymous: Array, max_distance: int, min_size: int,
+    is_copy: Array,
+) -> int:  # fmt: skip
     """Mark the `rows` that copy an earlier one. Return their count, or 0 if `min_size` others remain."""
     copy_count = 0
     for member in range(len(rows)):
         min_cosine, margin = (_MIN_ANONYMOUS_COPY_COSINE, 8) if is_anonymous[member] else (_MIN_COPY_COSINE, 0)
         is_copy[member] = False
         for other in range(member):
+            if word_digests[other] == word_digests[member] and word_digests[member]:
+                is_copy[member] = True
+                copy_count += 1
+                break
             # The signatures only spare most products, so their limit is loose.
             distance = compute_distance(signatures, other, signatures, member)
             if distance <= 2 * max_distance + margin and not is_copy[other]:
@@ -87,24 +92,33 @@ def find_group_copies(
     return 0 if len(rows) - copy_count >= min_size else copy_count
 
 
-def find_cell_roles(signatures: Array, queries: Array, buckets: Array, max_distances: Array, min_size: int) -> Array:
+def find_cell_roles(
+    signatures: Array, queries: Array, word_digests: Array, buckets: Array, max_distances: Array, min_size: int
+) -> Array:
     """Mark the start of each run of a bucket's `queries` that holds `min_size` mutually distant ones.
 
     Also mark every copy of a member after the first. The ledger keeps no embedding of a grouped query, so the
-    signatures decide alone.
+    signatures and the `word_digests` of `queries` decide alone.
     """
     roles, bucket_count = np.zeros(len(queries), np.uint8), buckets.max(initial=0) + 1
-    # Per bucket, the open cell's members as (query, index of the distant member that it is or copies, is a copy).
-    members = np.empty((bucket_count, min_size + _MAX_COMPARED_COPY_COUNT, 3), np.int32)
+    # Per bucket, the open cell's members as (query, the distant member that it is or copies, is a copy, word digest).
+    members = np.empty((bucket_count, min_size + _MAX_COMPARED_COPY_COUNT, 4), np.int32)
     copy_counts = np.zeros((bucket_count, min_size), np.int32)
     counts = np.zeros((3, bucket_count), np.int64)
-    _mark_cell_roles(signatures, queries, buckets, max_distances, (roles, members, copy_counts, *counts))
+    _mark_cell_roles(
+        signatures, queries, word_digests.view(np.int32), buckets, max_distances, (roles, members, copy_counts, *counts)
+    )
     return roles
 
 
 @njit(cache=True, nogil=True)
 def _mark_cell_roles(
-    signatures: Array, queries: Array, buckets: Array, max_distances: Array, state: tuple[Array, ...]
+    signatures: Array,
+    queries: Array,
+    word_digests: Array,
+    buckets: Array,
+    max_distances: Array,
+    state: tuple[Array, ...],
 ) -> None:
     roles, members, copy_counts, member_counts, distant_counts, starts = state
     min_size = copy_counts.shape[1]
@@ -112,7 +126,10 @@ def _mark_cell_roles(
         query, bucket = queries[position], buckets[position]
         member_count, distant_count, original = member_counts[bucket], distant_counts[bucket], NO_INDEX
         for index in range(member_count):
-            member, distant_index, is_copy = members[bucket, index]
+            member, distant_index, is_copy, word_digest = members[bucket, index]
+            if word_digest == word_digests[position] and word_digest:
+                original = distant_index
+                break
             if is_copy and copy_counts[bucket, distant_index] < _MIN_COMPARED_COPY_COUNT:
                 continue
             if compute_distance(signatures, member, signatures, query) <= max_distances[position]:
@@ -122,6 +139,7 @@ def _mark_cell_roles(
             members[bucket, member_count, 0] = query
             members[bucket, member_count, 1] = distant_count if original == NO_INDEX else original
             members[bucket, member_count, 2] = original != NO_INDEX
+            members[bucket, member_count, 3] = word_digests[position]
             member_counts[bucket] += 1
         if original != NO_INDEX:
             roles[position] = CELL_COPY * (copy_counts[bucket, original] > 0)

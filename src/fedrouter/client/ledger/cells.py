@@ -91,7 +91,9 @@ def compare_queries(ledger: Ledger, queries: Array, buckets: Array, max_distance
     if is_anonymous.any():
         distances = compute_anonymous_distances(signatures[queries[is_anonymous]], ledger.origin.values)
         max_distances[is_anonymous] = np.maximum(max_distances[is_anonymous], distances)
-    return find_cell_roles(signatures, queries, buckets, max_distances, min_size)
+    return find_cell_roles(
+        signatures, queries, ledger.queries.values["word_digest"][queries], buckets, max_distances, min_size
+    )
 
 
 class CellCutter:

@@ -27,11 +27,16 @@ class GroupCutter:
         self._ledger, self._limits = ledger, (min_size, min_time_seconds)
         self._spare = GrowableArray(np.int16, ledger.waiting_embeddings.buffer.shape[1:])
 
-    def add_queries(self, cluster_indices: Array, embeddings: Array, row_indices: Array, query_indices: Array) -> None:
+    def add_queries(
+        self, cluster_indices: Array, embeddings: Array, word_digests: Array, row_indices: Array, query_indices: Array
+    ) -> None:
         """Add those of the queries with `embeddings[row_indices]` that are in no group, not waiting and not too old.
 
         At least `min_size` queries of a cluster keep waiting, so that its last group can take them all.
         """
+        queries = self._ledger.queries.values
+        is_new = queries["group"][query_indices] == NO_INDEX
+        queries["word_digest"][query_indices[is_new]] = word_digests[row_indices[is_new]]
         self._freeze_groups(cluster_indices, (embeddings, row_indices, query_indices), is_final=False)
 
     def finish_pass(self) -> None:
@@ -99,16 +104,16 @@ def sum_groups(ledger: Ledger, is_live: Array) -> Array:
 
 def compute_group_mean(rows: Array, signatures: Array, origin: Array, min_size: int) -> Array:
     """Return the mean of the fixed-point `rows`, or zeros if they may not form a group."""
-    *_, mean, is_anonymous, is_close = _allocate_run(*rows.shape)
-    violation_count = _find_violations(rows, signatures, is_anonymous, origin, min_size, mean, is_close)
+    *_, mean, word_digests, is_anonymous, is_close = _allocate_run(*rows.shape)
+    violation_count = _find_violations(rows, signatures, word_digests, is_anonymous, origin, min_size, mean, is_close)
     return 0 * mean if violation_count else np.rint(mean)
 
 
 def _allocate_run(size: int, dimension: int) -> tuple[Array, ...]:
-    """Return buffers for the queries, sources, embeddings, signatures, mean, `is_anonymous` and `is_close` of a run."""
+    """Return a run's queries, sources, embeddings, signatures, mean, word digests, `is_anonymous` and `is_close`."""
     rows, signatures = np.empty((size, dimension), np.int16), np.empty((size, SIGNATURE_WORD_COUNT), np.uint64)
-    mean = np.empty(dimension, np.float32)
-    return *np.empty((2, size), np.int32), rows, signatures, mean, *np.zeros((2, size), np.bool_)
+    mean, word_digests = np.empty(dimension, np.float32), np.zeros(size, np.uint32)
+    return *np.empty((2, size), np.int32), rows, signatures, mean, word_digests, *np.zeros((2, size), np.bool_)
 
 
 @njit(cache=True, nogil=True)
@@ -147,14 +152,15 @@ def _find_close_members(rows: Array, mean: Array, is_close: Array) -> int:
 
 @compile_inline
 def _find_violations(
-    rows: Array, signatures: Array, is_anonymous: Array, origin: Array, min_size: int, mean: Array, is_close: Array
-) -> int:
+    rows: Array, signatures: Array, word_digests: Array, is_anonymous: Array, origin: Array, min_size: int, mean: Array,
+    is_close: Array,
+) -> int:  # fmt: skip
     """Fill `mean`, mark the rows that are too close to it or else to each other, and return their count."""
     close_count = _find_close_members(rows, mean, is_close)
     if close_count:
         return close_count
     max_distance = compute_max_copy_distance(mean, float(FIXED_POINT_SCALE), origin)
-    return find_group_copies(rows, signatures, is_anonymous, max_distance, min_size, is_close)
+    return find_group_copies(rows, signatures, word_digests, is_anonymous, max_distance, min_size, is_close)
 
 
 @njit(cache=True, nogil=True)
@@ -173,7 +179,7 @@ def _cut_groups(
     queries, groups, means, group_count = state
     members, sources, offsets, embeddings, waiting_embeddings = candidates
     signatures, origin = identity
-    run, run_sources, rows, run_signatures, mean, is_anonymous, is_close = buffers
+    run, run_sources, rows, run_signatures, mean, word_digests, is_anonymous, is_close = buffers
     max_size = _MAX_GROWTH_FACTOR * min_size
     for cluster in range(len(offsets) - 1):
         position, end, size = offsets[cluster], offsets[cluster + 1], 0
@@ -188,11 +194,12 @@ def _cut_groups(
                 # A loop of only loads overlaps its cache misses. Inside the comparisons they took half the time.
                 for member in range(size):
                     is_anonymous[member] = queries[run[member]].is_anonymous
+                    word_digests[member] = queries[run[member]].word_digest
                     for word in range(SIGNATURE_WORD_COUNT):
                         run_signatures[member, word] = signatures[np.uint64(run[member]), word]
                 _gather_rows(embeddings, waiting_embeddings, run_sources[:size], rows)
                 close_count = _find_violations(
-                    rows[:size], run_signatures, is_anonymous, origin, min_size, mean, is_close
+                    rows[:size], run_signatures, word_digests, is_anonymous, origin, min_size, mean, is_close
                 )
                 if close_count == 0:
                     for member in range(size):

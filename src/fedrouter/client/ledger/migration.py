@@ -15,6 +15,7 @@ from fedrouter.client.ledger.state import (
     FEEDBACK_BIT,
     LOG_BIT,
     NO_INDEX,
+    QUERY_DTYPE,
     ROW_DTYPE,
     UNKNOWN_LABEL_BIT,
     UNKNOWN_ROW_COUNT,
@@ -31,11 +32,12 @@ from fedrouter.formats.federation import get_time_ms
 from fedrouter.formats.identifiers import Identifier
 from fedrouter.numerics.arrays import Array
 
-LEDGER_FORMAT_VERSION = 8
+LEDGER_FORMAT_VERSION = 9
 # Up to version 6, a cell had one span and one price factor for all its members.
 _CELL_FIELDS = [*CELL_DTYPE.descr[:12], ("span_ms", "<2i8"), ("price_factor", "<f8"), *CELL_DTYPE.descr[12:]]
 # Array name -> its current dtype, its earlier fields, and the number of those by format version.
 _RECORD_TYPES = {
+    "queries": (QUERY_DTYPE, QUERY_DTYPE.descr, dict.fromkeys(range(1, 9), 6)),
     "evaluations": (EVALUATION_DTYPE, EVALUATION_DTYPE.descr, {1: 8, 2: 13, 3: 19, 4: 21, 5: 21, 6: 22}),
     "rows": (ROW_DTYPE, ROW_DTYPE.descr, {1: 3, 2: 4, 3: 6, 4: 6, 5: 7}),
     "cells": (CELL_DTYPE, _CELL_FIELDS, {1: 7, 2: 10, 3: 12, 4: 12, 5: 14, 6: 18}),
@@ -77,16 +79,19 @@ def create_empty_ledger(header: LedgerHeader, format_version: int) -> Ledger:
 
 
 def upgrade_ledger(ledger: Ledger, format_version: int) -> None:
-    # Version 8 has only added the hold causes "undeclared" and "erased_text", and the packed fields of an erasure.
-    if format_version >= 7:
-        return
     old_cells = ledger.cells.values
-    for name, (dtype, *_) in _RECORD_TYPES.items():
+    for name, (dtype, _, field_counts) in _RECORD_TYPES.items():
+        if format_version not in field_counts:
+            continue
         old_records, array = getattr(ledger, name).values, GrowableArray(dtype)
         names = [field for field in old_records.dtype.names if field in (dtype.names or ())]
         array.replace(np.zeros(len(old_records), dtype))
         array.values[names] = old_records[names]
         setattr(ledger, name, array)
+    # Version 8 has only added the hold causes "undeclared" and "erased_text", and the packed fields of an erasure.
+    # Version 9 has only added `word_digest`.
+    if format_version >= 7:
+        return
     if format_version < 6:
         # The next pass reads the whole log again, for the new fields.
         ledger.header.segments = []

@@ -122,7 +122,7 @@ def _register_rows(
         is_new[row] = query_indices[row] == query_count
         if is_new[row]:
             query.cluster = query.group = query.last_evaluation = NO_INDEX
-            query.time_seconds, query.withhold_reasons = time_seconds, 0
+            query.time_seconds, query.withhold_reasons, query.word_digest = time_seconds, 0, 0
             query_count += 1
         index = query.last_evaluation
         while index != NO_INDEX and evaluations[index].model != model_indices[row]:

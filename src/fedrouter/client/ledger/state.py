@@ -43,10 +43,11 @@ RECENT_UPLOAD_COUNT, _DAY_MS = 100, 86_400_000
 # `cluster` is a permanent ID. `last_evaluation` and `previous` link the evaluations of one query. A query with
 # `withhold_reasons` joins no sum. It `is_anonymous` if only its vector shows it to be distinct: it has no ID, no text
 # and no statement by the firm. Flags are as wide as alignment needs: NumPy indexes unaligned fields far slower.
+# `word_digest` is that of the text whose vector a group takes, or 0. Equal ones count once toward a floor.
 QUERY_DTYPE = np.dtype(
     [
         *[("cluster", "<i4"), ("group", "<i4"), ("last_evaluation", "<i4"), ("time_seconds", "<u4")],
-        *[("withhold_reasons", "<u2"), ("is_anonymous", "<u2")],
+        *[("withhold_reasons", "<u2"), ("is_anonymous", "<u2"), ("word_digest", "<u4")],
     ]
 )
 # A token count is NaN if it is unknown. In a cell with `output_tokens`, `cost` is the ratio of the bills to the list

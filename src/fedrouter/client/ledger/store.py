@@ -224,7 +224,9 @@ class LedgerStore:
         if not self._has_ledger():
             return FirstLedger(self._create_first_header(), self._start_steps)
         manifest, tails = self._load_manifest()
-        if manifest.format_version == _FORMAT.format_version and not any(manifest.entry_counts.values()):
+        if manifest.format_version != _FORMAT.format_version:
+            return None
+        if not any(manifest.entry_counts.values()):
             return FirstLedger(manifest.header, self._start_steps)
         if not manifest.totals:
             return None

@@ -258,7 +258,10 @@ class RowConverter:
         embeddings, problems, texts = self._convert_embeddings(batch, problems)
         if texts and self.word_list and self.embedder and self.embedder.is_inline:
             labeled_texts = label_texts(texts, labels, self.embedder, len(problems))
-            vectors = embed_labeled_texts(self.embedder, self.word_list, labeled_texts, texts.hashes)
+            fields["word_digests"] = word_digests = np.zeros(len(problems), np.uint32)
+            vectors, word_digests[texts.rows] = embed_labeled_texts(
+                self.embedder, self.word_list, labeled_texts, texts.hashes
+            )
             if len(texts) == len(embeddings):
                 embeddings = vectors
             else:

@@ -26,6 +26,7 @@ from fedrouter.client.string_arrays import (
     select_strings,
     trim_strings,
 )
+from fedrouter.client.vocabulary.word_digests import compute_word_digests
 from fedrouter.client.vocabulary.word_list import BUCKET_COUNT, LabeledTexts, WordList
 from fedrouter.embedders import Embedder
 from fedrouter.embedders.question import MAX_UNSAMPLED_LENGTH
@@ -161,13 +162,16 @@ def label_texts(texts: RowTexts, labels: RowLabels, embedder: Embedder, row_coun
     return LabeledTexts(convert_strings(strings, is_long, embedder.sample_texts), clients, matters)
 
 
-def embed_labeled_texts(embedder: Embedder, word_list: WordList, batch: LabeledTexts, hashes: Array) -> Array:
-    """Return the vectors of what `word_list` leaves of the texts. Texts with equal `hashes` are embedded once."""
+def embed_labeled_texts(
+    embedder: Embedder, word_list: WordList, batch: LabeledTexts, hashes: Array
+) -> tuple[Array, Array]:
+    """Return the vectors and the word digests of what `word_list` leaves. Equal `hashes` are embedded once."""
     clients, matters = batch.find_buckets()
     keys = hashes.view(np.int64) + clients + (BUCKET_COUNT + 1) * matters
     indices, rows = KeyIndex().add_keys(keys.view(np.uint64))
-    vectors = embedder.embed_filtered_texts(word_list.filter_into_bytes(batch.select_rows(rows)))
-    return vectors if len(rows) == len(keys) else vectors[indices]
+    texts = word_list.filter_into_bytes(batch.select_rows(rows))
+    vectors = embedder.embed_filtered_texts(texts)
+    return vectors if len(rows) == len(keys) else vectors[indices], compute_word_digests(texts)[indices]
 
 
 def _decode_python_text(cell: str) -> object:

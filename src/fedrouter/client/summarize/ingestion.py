@@ -169,8 +169,9 @@ class _Ingestion:
     """Each thread takes a whole window from its file to its groups, through three sections in log order.
 
     Each part of the ledger has one writing section. Clustering owns the cluster arrays and `queries["cluster"]`;
-    grouping owns the groups, the waiting queries and `queries["group"]`; registering owns the rest. What a later
-    section needs and an earlier one may change is passed as a snapshot, so the result does not depend on timing.
+    grouping owns the groups, the waiting queries, `queries["group"]` and `queries["word_digest"]`; registering owns
+    the rest. What a later section needs and an earlier one may change is passed as a snapshot, so the result does not
+    depend on timing.
     """
 
     def __init__(
@@ -246,7 +247,9 @@ class _Ingestion:
                 self._clusters.assign_queries(rows.embeddings, new_rows, candidates.new_query_indices, proposal)
             cluster_indices = ledger.cluster_indices.values.copy()
         with ticket.enter_section(_GROUPING):
-            self._groups.add_queries(cluster_indices, rows.embeddings, candidates.row_indices, candidates.query_indices)
+            self._groups.add_queries(
+                cluster_indices, rows.embeddings, window.word_digests, candidates.row_indices, candidates.query_indices
+            )
         return row_count
 
     def _register_window(self, window: Window, signatures: Array) -> Candidates:

@@ -17,8 +17,12 @@ def merge_repetitive_clusters(ledger: Ledger, settings: ReleaseSettings) -> bool
     clusters = ledger.get_query_clusters(waiting := ledger.waiting_queries.values)
     has_group = count_grouped_queries(ledger, ledger.groups.values["is_erased"] == 0) > 0
     is_repetitive = ~has_group & (np.bincount(clusters, minlength=len(masses)) >= min_size)
-    firsts = np.unique(ledger.signatures.values[waiting[is_repetitive[clusters]]], return_index=True, axis=0)[1]
-    vector_counts = np.bincount(clusters[is_repetitive[clusters]][firsts], minlength=len(masses))
+    queries = waiting[is_repetitive[clusters]]
+    queries = queries[np.unique(ledger.signatures.values[queries], return_index=True, axis=0)[1]]
+    vector_clusters, word_digests = ledger.get_query_clusters(queries), ledger.queries.values["word_digest"][queries]
+    # The copies of one text can be in several clusters, and count once in each.
+    keys = np.column_stack([vector_clusters, np.where(word_digests, word_digests, -1 - queries)])
+    vector_counts = np.bincount(np.unique(keys, axis=0)[:, 0], minlength=len(masses))
     is_repetitive &= vector_counts < min_size
     if len(masses) < 2 or is_repetitive.mean() <= _MAX_REPETITIVE_SHARE:
         return False

@@ -32,6 +32,7 @@ class Window(NamedTuple):
     is_excerpt: Array
     price_factors: Array
     task_hashes: Array
+    word_digests: Array
     query_id_hashes: Array | None
     client_hashes: Array | None
     matter_hashes: Array | None
@@ -97,6 +98,7 @@ def _create_window(parts: list[tuple[LogBatch, slice]]) -> Window:
         join_column("is_excerpt", np.bool_),
         join_column("price_factors", np.float64),
         join_column("task_hashes", np.uint32),
+        join_column("word_digests", np.uint32),
         join_hashes("query_id_hashes"),
         join_hashes("client_hashes"),
         join_hashes("matter_hashes"),
