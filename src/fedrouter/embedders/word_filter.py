@@ -32,7 +32,7 @@ from fedrouter.numerics.compilation import is_compiling
 DEFAULT_ALLOWLIST_PATH = Path(__file__).parent / "allowlist" / "english.txt"
 MAX_ALLOWLIST_SIZE = 50_000_000
 # Thai, Lao, Burmese, Khmer, kana and ideographs.
-_UNSPACED_PATTERN = re.compile("[\u0e00-\u0eff\u1000-\u109f\u1780-\u17ff\u3005\u3040-\u30ff\u3400-\u9fff]+")
+UNSPACED_PATTERN = re.compile("[\u0e00-\u0eff\u1000-\u109f\u1780-\u17ff\u3005\u3040-\u30ff\u3400-\u9fff]+")
 _MAX_UNSPACED_WORD_LENGTH = 16
 _SPACED_WORD_PATTERN = re.compile(f"({WORD_PATTERN.pattern})( ?)")
 
@@ -100,13 +100,13 @@ class WordFilter:
 
     def prepare_text(self, text: str) -> str:
         """Put spaces between the words of a script without them."""
-        return _UNSPACED_PATTERN.sub(self._insert_spaces, text) if self.unspaced_words else text
+        return UNSPACED_PATTERN.sub(self._insert_spaces, text) if self.unspaced_words else text
 
     def list_unspaced_parts(self, name: str) -> list[str]:
         """Return each listed word within `name`. The characters before a name decide into which of them it is split."""
         parts = (
             run[start:end]
-            for run in (_UNSPACED_PATTERN.findall(name) if self.unspaced_words else ())
+            for run in (UNSPACED_PATTERN.findall(name) if self.unspaced_words else ())
             for start in range(len(run))
             for end in range(start + 1, min(start + _MAX_UNSPACED_WORD_LENGTH, len(run)) + 1)
         )
@@ -145,7 +145,7 @@ def read_allowlist(path: Path) -> WordFilter:
         raise InvalidInputError(f"allowlist={str(path)!r} has no words")
     cased_entries = [entry for entry in entries if not entry.islower()]
     entries.update(*(map(convert, cased_entries) for convert in (str.lower, str.upper, str.capitalize)))
-    return WordFilter(frozenset(entries), frozenset(filter(_UNSPACED_PATTERN.fullmatch, entries)))
+    return WordFilter(frozenset(entries), frozenset(filter(UNSPACED_PATTERN.fullmatch, entries)))
 
 
 def compute_form_hash(word: str) -> int:

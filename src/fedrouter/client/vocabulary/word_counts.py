@@ -7,6 +7,7 @@ from collections.abc import Iterable, Iterator, Mapping
 
 import numpy as np
 
+from fedrouter.client.vocabulary.unspaced_parties import UnspacedParties
 from fedrouter.client.vocabulary.word_list import (
     BUCKET_COUNT,
     LabeledTexts,
@@ -61,7 +62,7 @@ class WordCounts:
         self._sparse_text_count = np.zeros(1, np.int64)
         # By client and by matter, a bit for each bucket in which a word may be a party.
         self._party_buckets, self._is_forced = np.zeros((2, word_count), np.uint64), np.zeros(word_count, np.bool_)
-        self._added_text_count = 0
+        self._added_text_count, self._party_names = 0, set[str]()
         # By 1 more than a form's index, its entry, or 0 until it occurs. A list is not exported.
         self._form_entries = [np.zeros(len(self._lexicon.allowed_words), np.uint32)]
         self._form_entries[0][0] = _IS_DESCRIBED
@@ -76,6 +77,7 @@ class WordCounts:
 
     def add_parties(self, names: Iterable[str], is_forced: bool = False) -> None:
         """These may be parties in any text. With `is_forced`, even terms and words in wide use are removed."""
+        self._party_names.update(names := list(names))
         words = [word for _, words in self._find_words(names) for word in words]
         self._party_buckets[:, words] = np.iinfo(np.uint64).max
         self._is_forced[words] |= is_forced
@@ -198,10 +200,12 @@ class WordCounts:
         common = common[np.argsort(-use_counts[common], kind="stable")[:_MAX_COMMON_WORD_COUNT]]
         # A listed word counts without a use, because the firm may have redacted it in the log.
         is_recorded = (use_counts > 0) | (party_buckets == np.iinfo(np.uint64).max).all(axis=0)
+        unspaced_parties = UnspacedParties(self._party_names if self._word_filter.unspaced_words else ())
+        party_words = lexicon.word_hashes[conditions[RemovalReason.PARTY] & is_recorded]
         return WordList(
             self._word_filter, word_rows, keep_rates, uses, self._sparse_text_count.item() / max(text_count, 1),
             np.sort(lexicon.word_hashes[common]).tobytes() if shows_vocabulary else None,
-            np.sort(lexicon.word_hashes[conditions[RemovalReason.PARTY] & is_recorded]).tobytes(),
+            np.sort(np.append(party_words, unspaced_parties.compute_hashes())).tobytes(), unspaced_parties,
         )  # fmt: skip
 
 

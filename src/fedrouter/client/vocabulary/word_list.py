@@ -1,7 +1,7 @@
 """The firm's word list, and its application to the texts of an upload. Routing does not use it."""
 
 import itertools
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from enum import Enum
 from functools import lru_cache
 from pathlib import Path
@@ -13,6 +13,7 @@ import pyarrow.compute as pc
 import xxhash
 
 from fedrouter.client.string_arrays import convert_strings, join_strings, select_strings
+from fedrouter.client.vocabulary.unspaced_parties import UnspacedParties
 from fedrouter.embedders.excerpts import restore_name_hashes
 from fedrouter.embedders.word_filter import DEFAULT_ALLOWLIST_PATH, WordFilter, fold_words, split_words
 from fedrouter.embedders.word_hashes import PADDING_SIZE
@@ -26,6 +27,7 @@ from fedrouter.numerics.hashing import HASH_MULTIPLIER
 # A further bucket is for the texts without a label.
 BUCKET_COUNT = 1 << 6
 _MAX_SPARSE_SHARE = 0.2
+_NO_PARTIES = UnspacedParties(())
 
 
 class RemovalReason(Enum):
@@ -53,14 +55,15 @@ class LabeledTexts(NamedTuple):
         """`rows` must ascend."""
         return LabeledTexts(select_strings(self.texts, rows), self.client_hashes[rows], self.matter_hashes[rows])
 
-    def encode_texts(self, word_filter: WordFilter) -> tuple[Content, Array]:
-        """Return `word_filter.encode_texts`, which changes only a text in a script without spaces."""
+    def encode_texts(self, word_filter: WordFilter, parties: UnspacedParties = _NO_PARTIES) -> tuple[Content, Array]:
+        """Return `word_filter.encode_texts`, which like `parties` changes only a text in a script without spaces."""
         if not word_filter.unspaced_words:
             return join_strings(self.texts)
-        may_change = pc.invert(pc.string_is_ascii(self.texts))
-        return join_strings(
-            convert_strings(self.texts, may_change, lambda texts: [*map(word_filter.prepare_text, texts)])
-        )
+
+        def prepare_texts(texts: Iterable[str]) -> list[str]:
+            return [parties.remove_overlapping_words(word_filter.prepare_text(text)) for text in texts]
+
+        return join_strings(convert_strings(self.texts, pc.invert(pc.string_is_ascii(self.texts)), prepare_texts))
 
     def find_buckets(self, name_hashes: Array | None = None) -> Array:
         """Return a row each for the client and the matter, and with `name_hashes` for the matter or else a name."""
@@ -158,6 +161,7 @@ class WordList(NamedTuple):
     sparse_share: float  # Of the texts, those that lose most words to the allowlist.
     common_words: bytes | None  # For `LedgerHeader.common_words`, or None if the log is too small to show them.
     party_words: bytes  # For `LedgerHeader.party_words`.
+    unspaced_parties: UnspacedParties = _NO_PARTIES
 
     def list_warnings(self) -> list[str]:
         warning = (
@@ -167,12 +171,17 @@ class WordList(NamedTuple):
         return [warning] * (self.sparse_share > _MAX_SPARSE_SHARE)
 
     def search_texts(self, batch: LabeledTexts, word_hashes: Array) -> Array:
-        """Return whether the allowlist lets a word with one of `word_hashes` pass in each text."""
+        """Return whether the allowlist lets a word with one of `word_hashes` pass in each text.
+
+        A word that overlaps a name with such a hash counts too.
+        """
         lexicon = create_lexicon(self.word_filter)
-        starts, forms, *_ = lexicon.find_forms(*batch.encode_texts(self.word_filter))
+        content, sizes = batch.encode_texts(self.word_filter)
+        has_overlap = batch.encode_texts(self.word_filter, self.unspaced_parties.select_names(word_hashes))[1] != sizes
+        starts, forms, *_ = lexicon.find_forms(content, sizes)
         form_hashes = lexicon.word_hashes[lexicon.form_words[: lexicon.allowed_count]]
         is_match = np.isin(forms[: starts[-1]], np.flatnonzero(np.isin(form_hashes, word_hashes)))
-        return np.diff(np.append(0, is_match.cumsum())[starts]) > 0
+        return np.asarray(has_overlap | (np.diff(np.append(0, is_match.cumsum())[starts]) > 0))
 
     def filter_texts(self, batch: LabeledTexts) -> list[str]:
         """Return the texts to embed. One that loses most words to the allowlist is empty, so it fills no floor."""
@@ -180,7 +189,7 @@ class WordList(NamedTuple):
 
     def filter_into_bytes(self, batch: LabeledTexts) -> FilteredTexts:
         """The result has the `notes` of Occurrences."""
-        content, sizes = batch.encode_texts(self.word_filter)
+        content, sizes = batch.encode_texts(self.word_filter, self.unspaced_parties)
         lexicon = create_lexicon(self.word_filter)
         occurrences, output = lexicon.find_forms(content, sizes), np.empty(len(content) + PADDING_SIZE, np.uint8)
         is_kept = np.append(False, self.word_rows == 0)
