@@ -16,6 +16,7 @@ A hosted embedder must not get those texts, so this is done only with the federa
 | Option | Result |
 |---|---|
 | Let `FeedbackCopies` accept 64 differing bits in place of 12 | The test still fails |
+| Pair a feedback row with the nearest logged row that has its score and cost, within 96 bits | `python -m benchmarks.alternatives.feedback_pairs_by_values`. Of 640 requests, 40 are in both sources, and today 680 evaluations are uploaded. With it, 583 are, and 440 if scores are 0 or 1: it takes other requests for copies |
 | Store a second signature for each text | Not built: every text is embedded twice, and the ledger's format changes. It would also cover deleted rows |
 | The firm logs the short decision ID as `query_id`, and declares it | The test passes, so this is the advice in the README |
 
