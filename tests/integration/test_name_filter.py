@@ -130,6 +130,12 @@ def test_federation_of_release_0_3_4_continues_with_the_filter(tmp_path, score_w
         with Router(tmp_path / "firm.json", tmp_path / "node", floor_directory=tmp_path / "floor") as router:
             assert router.embedder.embedding_space == spec.embedding_space
             assert router.route_text("Is Campbell liable?").model in ("small", "large")
+            # So does an operator's own allowlist, until a round has filtered texts.
+            (allowlist := tmp_path / "words.txt").write_text("Vertrag")
+            run_command(*admin_command[:-1], "set-embedder", "default", "--allowlist", allowlist)
+            wait_until(lambda: router.embedder.word_filter.filter_text("the Vertrag") == "Vertrag")
+            run_command(*admin_command[:-1], "set-embedder", "default")
+            wait_until(lambda: router.embedder.embedding_space == spec.embedding_space)
 
         assert json.loads(run_command(*admin_command, "delete-uploads", "--json").stdout) == {"deleted_upload_count": 2}
         stored_content = b"".join(path.read_bytes() for path in tmp_path.glob("coordinator/store.sqlite*"))
@@ -141,10 +147,11 @@ def test_federation_of_release_0_3_4_continues_with_the_filter(tmp_path, score_w
         run_command(*admin_command, "delete-uploads")
         assert count_stored_uploads(tmp_path) == 1
         assert admin.close_round().state == "published"
-        (allowlist := tmp_path / "words.txt").write_text("Vertrag")
         run_command(*admin_command[:-1], "set-embedder", "default", "--allowlist", allowlist)
+        version = admin.set_model_price("small", 2).table_version
         with Router(tmp_path / "firm.json", tmp_path / "node", floor_directory=tmp_path / "floor") as router:
-            wait_until(lambda: router.embedder.word_filter.filter_text("the Vertrag") == "Vertrag")
+            wait_until(lambda: router.route_text("Is Campbell liable?").table_version >= version)
+            assert router.embedder.embedding_space == spec.embedding_space != admin.get_status().embedding_space
 
     new_upload = read_last_upload(tmp_path / "state")
     assert new_upload.embedding_space == spec.embedding_space

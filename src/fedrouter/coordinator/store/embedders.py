@@ -57,10 +57,10 @@ def change_embedder(transaction: Transaction, request: NewEmbeddingSpace) -> Fed
 
 @procedure("exclusive", LONG_TIMEOUT_SECONDS)
 def publish_filtered_table(transaction: Transaction) -> None:
-    """Give the nodes a new allowlist without waiting for a round, to which their feedback could not count."""
+    """Give an unfiltered table the allowlist without waiting for a round, to which its feedback could not count."""
     with suppress(InvalidTableError, SignatureError):  # A round replaces a damaged table.
         latest = find_table_record(transaction)
-        if latest and has_earlier_filter(read_table_data(transaction, latest.version).header, transaction.state):
+        if latest and has_earlier_filter(transaction, read_table_data(transaction, latest.version).header):
             republish_latest_table(transaction, "name filter")
 
 

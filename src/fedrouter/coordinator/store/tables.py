@@ -35,7 +35,6 @@ from fedrouter.coordinator.store.rounds import (
     refuse_unfinished_round,
 )
 from fedrouter.coordinator.store.schema import changes, participants, routing_tables, table_origins
-from fedrouter.coordinator.store.state import FederationState
 from fedrouter.coordinator.store.transactions import LONG_TIMEOUT_SECONDS, Transaction, procedure
 from fedrouter.errors import ConflictError, InvalidTableError, NotFoundError, SignatureError
 from fedrouter.formats import commands
@@ -128,17 +127,28 @@ def publish_table(
         for change in data.header.model_changes
     )
     header = msgspec.structs.replace(data.header, key_chain=transaction.state.key_chain, model_changes=model_changes)
-    if has_earlier_filter(header, state := transaction.state):
+    if round_row is None and has_earlier_filter(transaction, source.header):
+        state = transaction.state
         header = msgspec.structs.replace(header, embedding_space=state.embedding_space, embedder=state.embedder)
     spaces = tuple(space for space in _list_published_spaces(transaction, version) if space != header.embedding_space)
     data = TableData(msgspec.structs.replace(header, earlier_embedding_spaces=spaces, origin=origin), data.arrays)
     return insert_table(transaction, data, data.to_bytes(transaction.private_key), origin, cause)
 
 
-def has_earlier_filter(header: TableHeader, state: FederationState) -> bool:
-    """Return whether the table has the federation's model with another allowlist, so that it routes the new vectors."""
-    spaces = header.embedding_space, state.embedding_space
-    return adds_default_allowlist(*spaces) or changes_only_allowlist(header.embedder, state.embedder)
+def has_earlier_filter(transaction: Transaction, header: TableHeader) -> bool:
+    """Return whether a stored table was built from unfiltered texts, and lacks the federation's present allowlist.
+
+    Its centroids fit one allowlist as well as another. Those of filtered texts keep their own until the next round.
+    """
+    state = transaction.state
+    if adds_default_allowlist(header.embedding_space, state.embedding_space):
+        return True
+    if not changes_only_allowlist(header.embedder, state.embedder):
+        return False
+    with suppress(InvalidTableError, SignatureError):  # A damaged table must not prevent its replacement.
+        version = find_first_version(transaction, read_origin(transaction, header.version))
+        header = read_table_data(transaction, version).header
+    return not (header.embedder and header.embedder.allowlist)
 
 
 def _list_published_spaces(transaction: Transaction, next_version: int) -> list[EmbeddingSpace]:
