@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import time
 
 import pytest
@@ -14,7 +15,7 @@ from fedrouter.integrations.usage.clock import UsageClock
 from fedrouter.integrations.usage.recorder import BudgetExhaustedError, UsageRecorder
 from fedrouter.router.state.shared_state import LAST_CONTACT_MS
 from tests.support.cluster import wait_until
-from tests.support.usage import commit_records, create_record, write_records
+from tests.support.usage import commit_records, create_record, stop_store, write_records
 
 DAY_SECONDS, get_true_time = 86_400, time.time
 
@@ -69,6 +70,35 @@ def test_new_node_with_a_wrong_clock_follows_the_store_without_a_coordinator(fir
     clock, steps["wall"] = UsageClock(firm_store, tmp_path), 40 * DAY_SECONDS
     clock.read_other_clocks()
     assert_true_time(clock)
+
+
+@pytest.mark.parametrize("name", ["wall", "coordinator"])
+@pytest.mark.parametrize("step_days", [-40, 40])
+@pytest.mark.parametrize("store_url", ["postgres"], indirect=True)
+def test_start_without_the_store_outvotes_one_wrong_clock(firm_store, tmp_path, steps, monkeypatch, name, step_days):
+    write_records(firm_store, tmp_path, [create_record("d-0", 2.0)])
+    for path in tmp_path.glob("sent-usage.*/*"):
+        os.utime(path, (0, get_true_time() - 60))
+    steps[name] = step_days * DAY_SECONDS
+    monkeypatch.setattr(clock_module, "_INITIAL_OFFSET", clock_module._INITIAL_OFFSET + steps["wall"])
+    with stop_store(firm_store):
+        (clock := UsageClock(firm_store, tmp_path)).read_other_clocks()
+    assert clock.get_time() == pytest.approx(get_true_time(), abs=60)
+
+
+@pytest.mark.parametrize("step_days", [-40, 0, 40])
+@pytest.mark.parametrize("store_url", ["postgres"], indirect=True)
+def test_slow_reading_of_the_stores_clock_corrects_a_new_node(firm_store, tmp_path, steps, monkeypatch, step_days):
+    def run_slowly(*arguments):
+        result = run(*arguments)
+        time.sleep(1)
+        return result
+
+    run, steps["wall"] = firm_store.run, step_days * DAY_SECONDS
+    monkeypatch.setattr(firm_store, "run", run_slowly)
+    monkeypatch.setattr(clock_module, "_INITIAL_OFFSET", clock_module._INITIAL_OFFSET + steps["wall"])
+    (clock := UsageClock(firm_store, tmp_path)).read_other_clocks()
+    assert clock.get_time() == pytest.approx(get_true_time(), abs=60)
 
 
 def test_step_into_another_month_does_not_renew_a_spent_budget(firm_store, tmp_path, steps):

@@ -350,9 +350,13 @@ def get_marker_path(data_directory: Path, writer_id: str) -> Path:
     return data_directory / DIRECTORY_NAME / f"{writer_id}{_MARKER_SUFFIX}"
 
 
+def list_marker_paths(data_directory: Path) -> list[Path]:
+    return list((data_directory / DIRECTORY_NAME).glob(f"*{_MARKER_SUFFIX}"))
+
+
 def has_open_writer(data_directory: Path) -> bool:
     """Return whether the store lists a writer of this directory as open, and so as a gap while it is cut off."""
-    return any((data_directory / DIRECTORY_NAME).glob(f"*{_MARKER_SUFFIX}"))
+    return bool(list_marker_paths(data_directory))
 
 
 def list_directories(data_directory: Path) -> list[Path]:

@@ -9,6 +9,8 @@ from fedrouter.errors import FedRouterError
 from fedrouter.firm_store import usage
 from fedrouter.firm_store.core import FirmStore
 from fedrouter.formats.usage import get_month
+from fedrouter.integrations.usage.call_log import list_marker_paths
+from fedrouter.router.shared_store.sent_log import USAGE_DIRECTORY_NAME, list_sent_files
 from fedrouter.router.state.shared_state import COORDINATOR_TIME_MS, LAST_CONTACT_MS, read_stored_word
 
 _TOLERANCE_SECONDS = 1.0
@@ -21,7 +23,8 @@ class UsageClock:
     """The wall clock or a reference. If they differ, the one that is nearer to the coordinator's clock applies.
 
     The reference is a shared store's clock, or else this one's earlier reading. So no single clock's step changes it.
-    A node that has never heard the coordinator follows a shared store.
+    Until a shared store has answered, the rules of a lone node apply. A node that has never heard the coordinator
+    follows a shared store.
     """
 
     def __init__(self, store: FirmStore, data_directory: Path) -> None:
@@ -29,7 +32,7 @@ class UsageClock:
         # Each offset is a clock's Unix time less the uptime.
         self._reference_offset, self._coordinator_offset, self._coordinator_time_ms = _INITIAL_OFFSET, 0.0, 0
         self._has_store_time = self._has_contact = self._has_checked_start = False
-        self._record_offset: float | None = None  # Of a lone store's latest record at the start.
+        self._record_offset: float | None = None  # Of the latest record at the start.
         self._record_time = 0
 
     def get_time(self) -> float:
@@ -53,11 +56,29 @@ class UsageClock:
             if time_ms and time_ms != self._coordinator_time_ms:
                 self._coordinator_offset, self._coordinator_time_ms = time_ms / 1000 - _get_uptime(), time_ms
         with contextlib.suppress(FedRouterError):
-            if not self._store.is_shared:
-                return self._update_lone_reference()
-            start_uptime, store_time = _get_uptime(), self._store.run(usage.get_store_time)
-            if (uptime := _get_uptime()) - start_uptime < _TOLERANCE_SECONDS:
-                self._reference_offset, self._has_store_time = store_time - uptime, True
+            if not self._has_store_time:
+                self._update_lone_reference()
+            if self._store.is_shared:
+                self._update_store_reference()
+
+    def _update_store_reference(self) -> None:
+        """The store has read its clock at some time during the call, so a slow call gives only bounds."""
+        start_uptime, store_time = _get_uptime(), self._store.run(usage.get_store_time)
+        offset = store_time - (uptime := _get_uptime())
+        if uptime - start_uptime >= _TOLERANCE_SECONDS:
+            offset = min(max(self._reference_offset, offset), store_time - start_uptime)
+        self._reference_offset, self._has_store_time = offset, True
+
+    def _read_record_time(self) -> int:
+        """A shared store may be down. A marker or a sent log has this machine's time of an earlier write to it."""
+        if not self._store.is_shared:
+            return self._store.run(usage.get_latest_record_time)
+        paths = [file.path for file in list_sent_files(self._data_directory / USAGE_DIRECTORY_NAME)]
+        record_time = 0
+        for path in (*paths, *list_marker_paths(self._data_directory)):
+            with contextlib.suppress(OSError):
+                record_time = max(record_time, int(path.stat().st_mtime))
+        return record_time
 
     def _update_lone_reference(self) -> None:
         """A clock that is behind both the coordinator's and an earlier record was set back before the start.
@@ -67,7 +88,7 @@ class UsageClock:
         """
         self._reference_offset = offset = self.get_time() - _get_uptime()
         if self._record_offset is None:
-            self._record_time = self._store.run(usage.get_latest_record_time)
+            self._record_time = self._read_record_time()
             self._record_offset = self._record_time - _get_uptime()
         if self._has_contact and not self._has_checked_start:
             self._has_checked_start, stated_time = True, self._coordinator_offset + _get_uptime()
