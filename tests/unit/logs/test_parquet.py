@@ -170,6 +170,40 @@ def test_repeated_texts_count_with_their_decoded_size(tmp_path):
     assert max(column.nbytes for column in columns) <= parquet_reader.BATCH_BYTE_COUNT
 
 
+def read_repeated_texts(directory, monkeypatch, create_column):
+    """Return the row count of each batch. The limit holds 10 of the long texts."""
+    monkeypatch.setattr(parquet_reader, "BATCH_BYTE_COUNT", 8 << 20)
+    monkeypatch.setattr(parquet_reader, "_MAX_BATCH_BYTE_COUNT", 100_000)
+    texts = [f'"short {index}"' for index in range(200)] + [f'"{"x" * 9998}"'] * 200
+    pq.write_table(pa.table({"query": create_column(texts)}), path := directory / "log.parquet")
+    (segment,), request = list_segments([path]), FieldRequest({"query": ["query"]}, ["query"])
+    return [len(read_batch().get_cells("query")) for read_batch in parquet_reader.read_parquet(segment, request, "")]
+
+
+@pytest.mark.parametrize(
+    "create_column",
+    [
+        pa.array,
+        lambda texts: pa.array(texts, pa.large_string()),
+        lambda texts: pa.array(texts).dictionary_encode(),
+        lambda texts: pa.array([[{"role": "user", "content": text}] for text in texts]),
+        lambda texts: pa.array([[("content", text)] for text in texts], pa.map_(pa.string(), pa.string())),
+    ],
+)
+def test_long_text_that_repeats_after_the_first_rows_is_read_in_bounded_batches(tmp_path, monkeypatch, create_column):
+    assert read_repeated_texts(tmp_path, monkeypatch, create_column) == [10] * 40
+
+
+@pytest.mark.xfail(
+    pa.cpp_version_info.major > 20,
+    strict=True,
+    raises=AssertionError,
+    reason="PyArrow reads no dictionary of an extension type",
+)
+def test_long_text_that_repeats_in_a_json_column_is_read_in_bounded_batches(tmp_path, monkeypatch):
+    assert read_repeated_texts(tmp_path, monkeypatch, lambda texts: pa.array(texts, pa.json_())) == [10] * 40
+
+
 def test_nested_decimals_and_times_are_read_like_columns(tmp_path):
     costs, time = [Decimal("0.0041"), Decimal("0.0000001")], datetime(2026, 3, 4, 5, 6, 7, 8000, UTC)
     members = [pa.array(costs, pa.decimal128(18, 12)), pa.array([time] * 2, pa.timestamp("ns", "UTC"))]

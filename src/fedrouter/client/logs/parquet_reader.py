@@ -8,6 +8,7 @@ from typing import Any
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from fedrouter.client.logs.columns import MAX_TEXT_BATCH_ROW_COUNT, FieldRequest, FileSegment, FileVersion, RawBatch
@@ -16,14 +17,16 @@ BATCH_BYTE_COUNT = 8 << 20
 # Each batch releases the GIL a fixed number of times.
 _MAX_BATCH_ROW_COUNT = 8192
 _SAMPLE_ROW_COUNT = 128
+# The size of a batch in which every row repeats the longest text of a dictionary page.
+_MAX_BATCH_BYTE_COUNT = 4 * BATCH_BYTE_COUNT
 # The name of a label's or a filter's field has a colon.
 _TEXT_FIELDS = frozenset(["query", "model", "query_id", "timestamp", "task", "cost_source", "embedding_space"])
 
 
-def _open_file(path: Path, metadata: Any = None) -> pq.ParquetFile:
+def _open_file(path: Path, metadata: Any = None, **options: Any) -> pq.ParquetFile:
     # With its default buffering, PyArrow holds a whole row group in memory: 1 GB for a file written by pandas.
     return pq.ParquetFile(
-        path, metadata=metadata, pre_buffer=False, buffer_size=1 << 20, page_checksum_verification=True
+        path, metadata=metadata, pre_buffer=False, buffer_size=1 << 20, page_checksum_verification=True, **options
     )
 
 
@@ -40,11 +43,12 @@ def read_parquet(segment: FileSegment, request: FieldRequest, _encoding: str) ->
         cells = request.extract_fields(dict(zip(batch.column_names, columns, strict=True)))
         return RawBatch(segment, np.arange(batch.num_rows) + first_row + start + 1, cells)
 
-    decoded_size = sum(
-        max(chunk.total_uncompressed_size, 4 * chunk.num_values)
+    chunks = [
+        chunk
         for chunk in map(group.column, range(metadata.num_columns))
         if any(f"{chunk.path_in_schema}.".startswith(f"{name}.") for name in names)
-    )
+    ]
+    decoded_size = sum(max(chunk.total_uncompressed_size, 4 * chunk.num_values) for chunk in chunks)
     max_row_count = request.max_row_count if "query" in locations else _MAX_BATCH_ROW_COUNT
     batch_size = min(max(BATCH_BYTE_COUNT * group.num_rows // max(decoded_size, 1), 1), max_row_count)
     row_count = 0
@@ -55,6 +59,7 @@ def read_parquet(segment: FileSegment, request: FieldRequest, _encoding: str) ->
                 file.iter_batches(min(batch_size, _SAMPLE_ROW_COUNT), [group_index], names, use_threads=False), 1
             ):
                 batch_size = min(batch_size, max(BATCH_BYTE_COUNT * sample.num_rows // max(sample.nbytes, 1), 1))
+            batch_size = _limit_repeated_texts(segment, chunks, batch_size)
             # `list_ledger_rows` then cuts a row group at the same rows for any `request.max_row_count`.
             batch_size -= batch_size % min(batch_size, MAX_TEXT_BATCH_ROW_COUNT)
         for batch in file.iter_batches(batch_size, [group_index], names, use_threads=False):
@@ -63,6 +68,34 @@ def read_parquet(segment: FileSegment, request: FieldRequest, _encoding: str) ->
             row_count += batch.num_rows
     if row_count != group.num_rows:
         raise EOFError(f"the row group has row_count={row_count}, expected {group.num_rows}")
+
+
+def _limit_repeated_texts(segment: FileSegment, chunks: Sequence[Any], batch_size: int) -> int:
+    """Return at most `batch_size`, so that repeats of a long text after the sampled rows fit _MAX_BATCH_BYTE_COUNT."""
+    max_size = _MAX_BATCH_BYTE_COUNT // min(batch_size, segment.metadata.row_group(segment.row_group_index).num_rows)
+    paths = [
+        chunk.path_in_schema
+        for chunk in chunks
+        if chunk.physical_type == "BYTE_ARRAY"
+        and chunk.has_dictionary_page
+        and chunk.total_uncompressed_size > max_size
+    ]
+    if not paths:
+        return batch_size
+    # The first batch has the whole dictionary page.
+    with _open_file(segment.path, segment.metadata, read_dictionary=paths) as file:
+        batches = file.iter_batches(_SAMPLE_ROW_COUNT, [segment.row_group_index], paths, use_threads=False)
+        size = sum(_measure_longest_entry(column) for batch in itertools.islice(batches, 1) for column in batch.columns)
+    return min(batch_size, max(_MAX_BATCH_BYTE_COUNT // max(size, 1), 1))
+
+
+def _measure_longest_entry(array: Any) -> int:
+    """Return the size in bytes of the longest text in the dictionaries of `array` and of its members."""
+    if pa.types.is_dictionary(array.type):
+        return int(pc.max(pc.binary_length(array.dictionary)).as_py() or 0)
+    if pa.types.is_struct(array.type):
+        return max(map(_measure_longest_entry, array.flatten()), default=0)
+    return _measure_longest_entry(array.values) if pa.types.is_nested(array.type) else 0
 
 
 def has_typed_numbers(segments: Sequence[FileSegment], request: FieldRequest) -> bool:
