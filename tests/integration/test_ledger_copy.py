@@ -191,6 +191,24 @@ def test_erasure_without_the_store_on_an_old_disk_reaches_the_current_ledger(fir
     assert_erased(firm, "backup")
 
 
+@pytest.mark.parametrize("is_announced", [True, False])
+def test_ledger_that_the_coordinator_has_recorded_prevails_after_a_restore_of_the_store(firm, is_announced):
+    """Another machine forks the restored ledger by an erasure. The first has no record but its state directory."""
+    with FirmStore(firm.store_url) as store:
+        revision, names = store.run(stored.list_files)
+        manifest, files = store.run(stored.load_manifest, revision), store.run(stored.load_files, names)
+        credentials = [firm.credentials, None][:: 1 if is_announced else -1]
+        erase_rows(firm.directory / "state", {"client": ["client-0"]}, credentials[0], store_url=firm.store_url)
+        later_revision, later_names = store.run(stored.list_files)
+        store.run(stored.add_files, later_revision, {name: files[name] for name in names - later_names})
+        store.run(stored.replace_manifest, later_revision, revision, manifest, names)
+    erase_rows(firm.directory / "other", {"client": ["nobody"]}, credentials[1], store_url=firm.store_url)
+    get_checkpoint_path(firm.credentials).unlink()
+    for state_name in ("state", "other"):
+        firm.upload_file(None, state_name)
+        assert_erased(firm, state_name)
+
+
 def test_fork_is_refused_after_the_store_has_dropped_the_upload_with_its_sequence_number(firm, monkeypatch):
     monkeypatch.setattr(ledger_state, "RECENT_UPLOAD_COUNT", 1)
     rows = create_rows(300, 0, models=MODELS) + create_rows(300, 2, models=MODELS)

@@ -14,6 +14,9 @@ from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.files import create_volatile_directory, write_file_atomically
 from fedrouter.formats.signatures import compute_digest
 
+# A copy in the state directory of a shared store. It only chooses between two ledgers, and never proves one current.
+CHECKPOINT_FILE_NAME = "checkpoint.json"
+
 
 class Checkpoint(msgspec.Struct, frozen=True):
     """The last release that a coordinator is known to have recorded. `sequence` is 0 before the first."""

@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING
 
 import xxhash
 
+from fedrouter.client.ledger.checkpoint import CHECKPOINT_FILE_NAME, load_checkpoint
 from fedrouter.client.ledger.state import LedgerHeader
 from fedrouter.errors import LedgerError
 from fedrouter.firm_store import ledger as stored
@@ -97,7 +98,10 @@ class LedgerCopy:
         return {_BLOCK_PREFIX + digest for digest in self._store.decode_manifest(content).list_block_digests()}
 
     def _is_ahead(self, own: LedgerHeader, other: LedgerHeader) -> bool:
-        """A ledger may be replaced if the other has all its uploads. Its erasures stay in the erasure logs."""
+        """A ledger may be replaced if the other has all its uploads. Its erasures stay in the erasure logs.
+
+        If each has erasures or answers that the other lacks, the coordinator accepts only the one that it has recorded.
+        """
         own_kinds, other_kinds = (_list_missing_kinds(*pair) for pair in ((own, other), (other, own)))
         own_releases, other_releases = (kinds - {"erasure", "resolution"} for kinds in (own_kinds, other_kinds))
         if "reset" in own_kinds and own.sequence > other.sequence:
@@ -108,6 +112,9 @@ class LedgerCopy:
                 f"that in the firm store {other.sequence}, and each has an upload that the other lacks; use an empty "
                 "state_directory if the store's is current, or else run `client reset-ledger` without the store"
             )
+        checkpoint = load_checkpoint(self._store.directory / CHECKPOINT_FILE_NAME)
+        if checkpoint and not other_releases and checkpoint.is_in_ledger(own) and not checkpoint.is_in_ledger(other):
+            return True
         return bool(own_kinds and not other_kinds) or bool(own_releases and not other_releases)
 
 

@@ -4,11 +4,12 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
+import msgspec
 from msgspec.structs import replace
 
 from fedrouter.client.erasure.stores import finish_erasures
 from fedrouter.client.grade_copy import update_grade_copy
-from fedrouter.client.ledger.checkpoint import Checkpoint, get_checkpoint_path, load_checkpoint
+from fedrouter.client.ledger.checkpoint import CHECKPOINT_FILE_NAME, Checkpoint, get_checkpoint_path, load_checkpoint
 from fedrouter.client.ledger.state import LedgerHeader, Release
 from fedrouter.client.ledger.store import RESET_ADVICE, LedgerStore
 from fedrouter.client.upload.trusted_key import TrustedKey
@@ -188,6 +189,8 @@ class LedgerSession:
             )
 
     def _save_checkpoint(self, checkpoint: Checkpoint) -> None:
+        if self.store.is_shared:
+            self.store.write_file(self.store.directory / CHECKPOINT_FILE_NAME, msgspec.json.encode(checkpoint))
         checkpoint.save(self._checkpoint_path)
         self._checkpoint = checkpoint
 
