@@ -23,12 +23,13 @@ Not built: let the calls that have waited reserve only the dearest call so far, 
 the burst in two turns. But the shortest answers end first, so a burst of mixed lengths could exceed the budget.
 
 **Fix.** The gateway [imposes a limit](imposed-limit.md) on calls that would crowd a budget, and repeats a call that reaches it.
-On real processes, each row above now takes 10.0 to 10.4 s, with every request answered.
+On real processes, each row above now takes 10.1 to 10.7 s, with every request answered.
 
 **Cost.** A truncated answer is billed, and a stream under an imposed limit arrives only at its end.
 
 **Still open** for a call that cannot be repeated, because a discarded answer would stay in its `conversation`, or its provider would
-run a tool twice. The plug-in imposes no limit either.
+run a tool twice. The plug-in imposes no limit either: LiteLLM would log and cache the truncated answer as a success. Calls with long answers wait too, once
+their limits fill the share of the budget that may be risked.
 
 **Tests.** `test_short_answers_without_an_output_limit_run_together_under_a_small_budget`, `tests/integration/gateway/test_imposed_limit.py`,
 and the strict xfail `test_short_answers_that_cannot_be_repeated_run_together_under_a_small_budget`.

@@ -6,31 +6,36 @@ and reserving its bound [made ordinary calls wait](bug-unlimited-calls-wait-unde
 ## Options
 
 `python -m benchmarks.alternatives.output_reservations` simulates 32 callers of one key, each with 8 requests in a row, at 10 USD a million tokens.
-It models the admission rules, and does not run the gateway. Each cell has the answered share of the requests, the highest spend of 40 seeds divided by the budget,
-and the share of the spend that went to discarded answers. The long drafts would cost 43 USD, and the reasoning answers 10 USD.
+It models the admission rules, and does not run the gateway. Each cell has the answered share of the requests, and the highest shares of the budget in 40 seeds
+that were spent, and that went to discarded answers. The long drafts would cost 43 USD, and the reasoning answers 10 USD.
 
 | Design | Chat, 5 USD | Chat, 20 USD | Reasoning, 5 USD | Reasoning, 20 USD | Long drafts, 5 USD | Long drafts, 20 USD |
 |---|---|---|---|---|---|---|
-| Reserve 131,072 tokens | 41.3% / 0.19 / 0.0% | 100.0% / 0.13 / 0.0% | 13.3% / 0.33 / 0.0% | 64.2% / 0.36 / 0.0% | 5.7% / 0.70 / 0.0% | 27.3% / 0.68 / 0.0% |
-| Reserve 8,192 tokens | 100.0% / 0.50 / 0.0% | 100.0% / 0.13 / 0.0% | 56.7% / 1.24 / 0.0% | 100.0% / 0.55 / 0.0% | 20.6% / 2.07 / 0.0% | 55.8% / 1.27 / 0.0% |
-| The same, growing with the visible stream | 100.0% / 0.50 / 0.0% | 100.0% / 0.13 / 0.0% | 56.7% / 1.24 / 0.0% | 100.0% / 0.55 / 0.0% | 20.6% / 2.07 / 0.0% | 55.8% / 1.27 / 0.0% |
-| Impose 8,192 tokens | 100.0% / 0.54 / 2.5% | 100.0% / 0.13 / 1.9% | 53.6% / 1.01 / 24.0% | 99.6% / 0.64 / 16.0% | 3.4% / 1.03 / 81.5% | 20.0% / 1.00 / 65.6% |
-| Impose 16,384 tokens | 100.0% / 0.54 / 0.4% | 100.0% / 0.13 / 0.4% | 51.8% / 1.02 / 8.1% | 100.0% / 0.61 / 6.8% | 8.4% / 1.00 / 50.3% | 33.5% / 1.00 / 44.1% |
-| **Impose twice the recent answers** | 100.0% / 0.54 / 2.4% | 100.0% / 0.13 / 2.0% | 48.4% / 1.00 / 8.8% | 100.0% / 0.63 / 5.8% | 7.5% / 0.95 / 1.5% | 36.1% / 0.93 / 1.0% |
-| The same on a new worker | 100.0% / 0.54 / 2.4% | 100.0% / 0.13 / 1.9% | 51.6% / 1.02 / 17.1% | 100.0% / 0.65 / 9.2% | 5.6% / 1.00 / 62.8% | 33.9% / 0.95 / 17.9% |
+| Reserve 131,072 tokens | 41% / 19% / 0% | 100% / 13% / 0% | 13% / 33% / 0% | 64% / 36% / 0% | 6% / 70% / 0% | 27% / 68% / 0% |
+| Reserve 8,192 tokens | 100% / 50% / 0% | 100% / 13% / 0% | 57% / 124% / 0% | 100% / 55% / 0% | 21% / 207% / 0% | 56% / 127% / 0% |
+| The same, growing with the visible stream | 100% / 50% / 0% | 100% / 13% / 0% | 57% / 124% / 0% | 100% / 55% / 0% | 21% / 207% / 0% | 56% / 127% / 0% |
+| Impose 8,192 tokens | 100% / 54% / 3% | 100% / 13% / 1% | 54% / 101% / 34% | 100% / 64% / 13% | 3% / 103% / 93% | 20% / 100% / 71% |
+| Impose twice the recent answers, from 8,192 | 100% / 54% / 3% | 100% / 13% / 1% | 49% / 103% / 22% | 100% / 63% / 8% | 8% / 96% / 11% | 36% / 91% / 5% |
+| The same on a new worker | 100% / 54% / 3% | 100% / 13% / 1% | 52% / 102% / 25% | 100% / 64% / 9% | 6% / 103% / 78% | 34% / 95% / 21% |
+| **From 1,024, with an eighth at risk** | 99% / 50% / 8% | 100% / 14% / 2% | 26% / 64% / 11% | 98% / 58% / 6% | 6% / 73% / 10% | 30% / 75% / 5% |
+| The same on a new worker | 95% / 49% / 9% | 100% / 15% / 2% | 21% / 57% / 17% | 94% / 55% / 6% | 5% / 62% / 13% | 28% / 75% / 12% |
+| The same, with a repeat at four times the limit | 94% / 51% / 9% | 100% / 14% / 2% | 21% / 54% / 16% | 92% / 55% / 8% | 5% / 65% / 13% | 27% / 76% / 12% |
+| From 1,024, with a quarter at risk, on a new worker | 95% / 50% / 10% | 100% / 15% / 2% | 32% / 78% / 25% | 98% / 65% / 10% | 5% / 78% / 31% | 31% / 83% / 17% |
 
 - A growing reservation sees neither hidden reasoning nor a whole reply, so it exceeds a budget as the estimate does.
-- A model's real limit was not built. Current models allow 64,000 to 128,000 tokens, so it would at best double the number of calls.
+- A model's real limit was not built. The largest current models allow 64,000 to 128,000 tokens, so it would at best double the number of calls.
 - A fixed limit was built first. It wasted most of the money of a key whose answers are long.
-- A limit at the next power of two above the recent answers wasted up to 14%, and twice that power answered only 37% of the reasoning requests under 5 USD.
-- The values above 1.01 come from the older rule that a bound takes at most half of a budget's rest, which one answer of a record length can exceed.
+- The limit that follows the recent answers came second, and [could still waste a whole budget](bug-imposed-limit-wastes-budget.md) in one burst.
+- A quarter at risk answers more requests. An eighth was chosen, because a refused request can be repeated, and spent money does not return.
+- The values above 101% come from the older rule that a bound takes at most half of a budget's rest, which one answer of a record length can exceed.
 
 ## The chosen design
 
 - A call runs unchanged while all reservations stay within half of the budget's rest, or if it runs alone. The renewal of the leases decides that, so a call that its lease covers computes nothing more.
+- Open limited calls and the month's discarded answers share an eighth of the budget, divided among the workers. Beyond it, a call needs its whole bound.
 - The budget admits a request before its model is known. If the chosen model's bound fits, the limit is lifted.
 - A stream under a limit is held back. Forwarding it would turn each long answer into an error event under an unspent budget. Held back, it ends when it would have ended anyway, and before this change it waited for its turn.
 - A chat call gets `max_tokens`. A server that ignored `max_completion_tokens` would exceed the budget unnoticed, whereas OpenAI's reasoning models refuse `max_tokens` and name the other field, which the endpoint then gets.
 - Any other refusal of a limited call leads to a repeat without the limit, because a model's own limit can be lower.
 
-**Cost.** The discarded answers above, and streams without increments while a budget is crowded. A worker forgets the recent lengths when it stops.
+**Cost.** The discarded answers above, and streams without increments while a budget is crowded. A worker forgets the recent lengths and its discarded answers when it stops.

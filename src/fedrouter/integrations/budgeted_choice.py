@@ -67,7 +67,7 @@ class BudgetedChoice(ModelChoice):
         """The budget admits a request before its model is known, so that no decision waits, or is made in vain."""
         amount, is_unknown, min_amount, input_amount = self._compute_amounts(self.profile)
         return await self._owner.usage.reserve_budget(
-            self.caller, amount, likely_amount, is_unknown, min_amount, input_amount, self._compute_limited_cost
+            self.caller, amount, likely_amount, is_unknown, min_amount, input_amount, self._compute_limited_costs
         )
 
     def _compute_amounts(self, profile: RequestProfile) -> tuple[float, bool, float, float]:
@@ -87,12 +87,13 @@ class BudgetedChoice(ModelChoice):
             input_amount = max(input_amount, pool.compute_input_cost(model, profile))
         return amount, bool(unknown_costs), min_amount, input_amount
 
-    def _compute_limited_cost(self) -> float:
+    def _compute_limited_costs(self) -> tuple[float, float]:
         if self.profile.max_output_tokens or not self.may_impose_limit():
-            return math.inf
+            return math.inf, 0.0
         output_limit = self._owner.output_limits.get_limit(self.caller.key)
         self._limited_profile = replace(self.profile, max_output_tokens=output_limit)
-        return self._compute_amounts(self._limited_profile)[0]
+        max_cost, _, estimated_cost, _ = self._compute_amounts(self._limited_profile)
+        return max_cost, estimated_cost
 
     def _size_call(self, reservation: Reservation, model: str, endpoint: ModelEndpoint) -> tuple[float, int]:
         """Return the amount to hold for the chosen model, and the output limit to impose, or 0."""

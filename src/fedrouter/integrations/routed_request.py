@@ -280,7 +280,9 @@ class RoutedRequest(BudgetedChoice):
     def discard_answer(self, attempt: Attempt, answer: Answer) -> None:
         """In place of `record_usage`, for an answer that has reached `output_limit`."""
         answer.usage.output_tokens = answer.usage.output_tokens or attempt.output_limit
-        self._append_answer(self._create_record(attempt.decision, answer, attempt.tariff).mark_unanswered())
+        record = self._create_record(attempt.decision, answer, attempt.tariff).mark_unanswered()
+        self._owner.usage.count_discarded_answer(record)
+        self._append_answer(record)
 
     def allow_unlimited_repeat(self, attempt: Attempt) -> None:
         """The next attempt may go to the same endpoint, and waits until the budgets cover an answer of any length."""

@@ -100,17 +100,18 @@ def is_whole(reply):
 def test_unspent_budget_serves_all_calls_at_once_and_every_answer_is_whole(send_burst):
     provider = Provider(32, needs_newer_field=True)
     assert all(map(is_whole, send_burst(provider, 5, [500] * 24 + [12_000] * 8)))
-    assert provider.limits[:32].count(8192) == 31 and set(provider.limits[32:]) == {None}
+    assert provider.limits[:32].count(1024) >= 30 and set(provider.limits[32:]) == {None}
 
     # The model refuses the imposed limit.
-    assert all(map(is_whole, send_burst(provider := Provider(8, model_limit=4096), 5, [500] * 8)))
+    assert all(map(is_whole, send_burst(provider := Provider(8, model_limit=1000), 5, [500] * 8)))
     assert provider.limits.count(None) == 8 < len(provider.limits)
 
 
 def test_budget_holds_if_all_answers_exceed_the_imposed_limit(send_burst):
-    replies = send_burst(Provider(16), 3, [40_000] * 16)
+    """The budget pays for 41 answers, and an eighth of it for 5."""
+    replies = send_burst(Provider(30), 5, [12_000] * 80)
     refusals = [reply for reply in replies if not is_whole(reply)]
-    assert 0 < len(refusals) < 16
+    assert 35 <= len(replies) - len(refusals) <= 42
     for reply in refusals:  # A stream whose head has left gets an error event.
         assert json.loads(reply.text.rpartition("data: ")[2])["error"]["code"] == "budget_spent"
 

@@ -209,7 +209,7 @@ def test_short_answers_without_an_output_limit_run_together_under_a_small_budget
     (answer := Answer(CHAT_API)).usage.read_usage({"prompt_tokens": 750, "completion_tokens": 500})
     with mock.patch.object(recorder_module, "_ADMISSION_TIMEOUT_SECONDS", 1):
         calls = [start_turn(text_router, MESSAGES, may_impose_limit=True) for _ in range(32)]
-    assert [attempt.output_limit for _, attempt in calls] == [0] + [8192] * 31
+    assert [attempt.output_limit for _, attempt in calls] == [0] + [1024] * 31
     assert sum(routing.record_usage(attempt, answer).cost for routing, attempt in calls) == pytest.approx(0.04)
 
 
@@ -233,7 +233,7 @@ def test_imposed_limit_follows_the_length_of_recent_answers(open_text_router):
 
     (text_router := open_text_router(1)).usage.set_firm_budget(0.5)
     start_turn(text_router, MESSAGES)
-    assert [record_answers(*entry) for entry in ((12_288, 1), (12_288, 2), (1, 120))] == [16_384, 24_576, 8192]
+    assert [record_answers(*entry) for entry in ((3072, 1), (3072, 2), (1, 150))] == [2048, 6144, 1024]
 
 
 def test_fallback_reserves_nothing_for_the_model_that_it_leaves(open_text_router):
@@ -258,6 +258,21 @@ def test_attempt_whose_records_cannot_be_flushed_uses_up_no_model(open_text_rout
     assert asyncio.run(routing.start_attempt(MESSAGES)).decision.model == "a"
 
 
+def test_discarded_answers_take_about_an_eighth_of_a_budget(open_text_router):
+    """Every answer reaches its limit. A call without one needs half of the rest, beside the first."""
+    (text_router := open_text_router(1)).usage.set_firm_budget(0.1)
+    first_call, calls = start_turn(text_router, MESSAGES), []
+    with mock.patch.object(recorder_module, "_ADMISSION_TIMEOUT_SECONDS", 1):
+        for _ in range(2):
+            with contextlib.suppress(RetryLaterError):
+                while True:
+                    calls.append(start_turn(text_router, MESSAGES, may_impose_limit=True))
+            for routing, attempt in (call for call in calls if not call[0].records):
+                routing.discard_answer(attempt, Answer(CHAT_API))
+    assert first_call[1].output_limit == 0
+    assert 0.0125 <= sum(routing.records[0].cost for routing, _ in calls) <= 0.0125 + 0.001774
+
+
 def test_call_of_a_cheap_model_gets_no_limit_for_the_bound_of_an_expensive_one(open_text_router):
     models = {name: ModelSettings(input_price=price, output_price=price) for name, price in (("a", 10), ("b", 0.1))}
     text_router = open_text_router(1)
@@ -276,7 +291,7 @@ def test_short_answers_without_an_output_limit_run_together_on_a_lease(open_text
     with stop_store(text_router.node.store), mock.patch.object(recorder_module, "_ADMISSION_TIMEOUT_SECONDS", 5):
         wait_until(lambda: not writer.can_renew())
         attempts = [start_turn(text_router, MESSAGES, may_impose_limit=True)[1] for _ in range(6)]
-    assert [attempt.output_limit for attempt in attempts] == [0] + [8192] * 5
+    assert [attempt.output_limit for attempt in attempts] == [0] + [1024] * 5
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the provider never states the count")
@@ -298,7 +313,7 @@ def test_call_with_a_file_runs_beside_others_under_a_budget_below_its_bound(open
     (text_router := open_text_router(1)).usage.set_firm_budget(1)
     messages = [{"role": "user", "content": [{"type": "file"}]}]
     amounts = [reserve_call(text_router, **fields) for fields in ({}, {"messages": messages}, {})]
-    assert amounts == pytest.approx([0.134088, 0.5, 0.011208])
+    assert amounts[:2] == pytest.approx([0.134088, 0.5]) and 0.00404 <= amounts[2] < 0.011208
 
 
 def test_stored_turns_reserve_by_the_providers_count_of_their_attachments(open_text_router):

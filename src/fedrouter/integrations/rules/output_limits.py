@@ -1,8 +1,7 @@
 """The output limit that a budget can impose on a call without one. See journal/imposed-limit.md."""
 
-# Nearly every model accepts this limit, and few answers reach it.
-_MIN_LIMIT = 8192
-_LIMIT_STEP = 1024
+# A low one lets many calls share the money that a budget risks on them.
+_MIN_LIMIT = _LIMIT_STEP = 1024
 # Each shorter answer lowers a raised limit by this factor.
 _DECAY_FACTOR = 0.99
 
