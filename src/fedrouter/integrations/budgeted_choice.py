@@ -93,6 +93,8 @@ class BudgetedChoice(ModelChoice):
         output_limit = self._owner.output_limits.get_limit(self.caller.key)
         self._limited_profile = replace(self.profile, max_output_tokens=output_limit)
         max_cost, _, estimated_cost, _ = self._compute_amounts(self._limited_profile)
+        for model in self._owner.output_limits.unbounded_models.intersection(self._capable_models):
+            max_cost = max(max_cost, self._pool.compute_max_cost(model, self.profile))
         return max_cost, estimated_cost
 
     def _size_call(self, reservation: Reservation, model: str, endpoint: ModelEndpoint) -> tuple[float, int]:
@@ -100,7 +102,7 @@ class BudgetedChoice(ModelChoice):
         amount = self._compute_reservation(model) if self._has_known_cost(model) else reservation.amount
         if reservation.is_limited and model in self._pool.tariffs:
             self._owner.usage.lift_output_limit(reservation, amount)
-            if reservation.is_limited:
+            if reservation.is_limited and model not in self._owner.output_limits.unbounded_models:
                 output_limit = 0 if endpoint.max_output_tokens else self._limited_profile.max_output_tokens
                 return self._pool.compute_max_cost(model, self._limited_profile), output_limit
         return amount, 0

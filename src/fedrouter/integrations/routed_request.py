@@ -282,7 +282,7 @@ class RoutedRequest(BudgetedChoice):
         answer.usage.output_tokens = answer.usage.output_tokens or attempt.output_limit
         record = self._create_record(attempt.decision, answer, attempt.tariff).mark_unanswered()
         self._owner.usage.count_discarded_answer(record)
-        self._append_answer(record)
+        self._append_answer(attempt, record)
 
     def allow_unlimited_repeat(self, attempt: Attempt) -> None:
         """The next attempt may go to the same endpoint, and waits until the budgets cover an answer of any length."""
@@ -357,14 +357,18 @@ class RoutedRequest(BudgetedChoice):
             self._owner.conversations.publish_turns()
 
     def record_usage(self, attempt: Attempt, answer: Answer) -> UsageRecord:
-        self._append_answer(record := self._create_record(attempt.decision, answer, attempt.tariff))
+        self._append_answer(attempt, record := self._create_record(attempt.decision, answer, attempt.tariff))
         return record
 
-    def _append_answer(self, record: UsageRecord) -> None:
+    def _append_answer(self, attempt: Attempt, record: UsageRecord) -> None:
         self._owner.usage.append_record(record)
         self.records.append(record)
         if self._owner.usage.has_budget and not self.profile.max_output_tokens:
-            self._owner.output_limits.record_answer(self.caller.key, record.output_tokens // self.profile.answer_count)
+            limits, output_tokens = self._owner.output_limits, record.output_tokens // self.profile.answer_count
+            limits.record_answer(self.caller.key, output_tokens)
+            # A provider may count a few tokens of markup beyond the limit.
+            if 0 < 1.1 * attempt.output_limit < output_tokens and not record.is_estimate:
+                limits.unbounded_models.add(record.model)
 
     async def _record_embedding(self, provider: str) -> None:
         """A hosted embedder receives the text before there is a decision."""

@@ -314,7 +314,7 @@ def test_form_refuses_restrictions_and_labels(proxy, prefix, name):
         ("direct", {}, [{"fedrouter": {"allowed_models": ["a"]}}], 0),
         ("direct", {}, [{}, {"metadata": {"fedrouter": {"client": "Acme"}}}], 1),
         ("direct", {}, [{}, {"allowed_models": ["a"]}], 1),
-        ("direct", {}, [{}, {"response": {"allowed_models": ["a"]}}], 1),
+        ("direct", {}, [{}, {"response": {"model": "direct", "input": MARKER, "allowed_models": ["a"]}}], 1),
         ("direct", {"x-fedrouter-client": "Acme"}, [{}], 0),
     ],
 )

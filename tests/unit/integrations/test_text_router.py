@@ -223,9 +223,10 @@ def test_short_answers_that_cannot_be_repeated_run_together_under_a_small_budget
 def test_imposed_limit_follows_the_length_of_recent_answers(open_text_router):
     def record_answers(output_tokens, answer_count):
         """Return the limit of the next call."""
-        (answer := Answer(CHAT_API)).usage.read_usage({"prompt_tokens": 750, "completion_tokens": output_tokens})
         for _ in range(answer_count):
             routing, attempt = start_turn(text_router, MESSAGES, may_impose_limit=True)
+            usage = {"prompt_tokens": 750, "completion_tokens": min(output_tokens, attempt.output_limit)}
+            (answer := Answer(CHAT_API)).usage.read_usage(usage)
             routing.record_usage(attempt, answer)
         routing, attempt = start_turn(text_router, MESSAGES, may_impose_limit=True)
         routing.end_attempt(attempt, may_be_billed=False)
@@ -271,6 +272,28 @@ def test_discarded_answers_take_about_an_eighth_of_a_budget(open_text_router):
                 routing.discard_answer(attempt, Answer(CHAT_API))
     assert first_call[1].output_limit == 0
     assert 0.0125 <= sum(routing.records[0].cost for routing, _ in calls) <= 0.0125 + 0.001774
+
+
+def spend_beyond_limits(text_router):
+    """Start calls until one waits, and return what they cost if each is billed 40,000 output tokens."""
+    (answer := Answer(CHAT_API)).usage.read_usage({"prompt_tokens": 750, "completion_tokens": 40_000})
+    calls = []
+    with contextlib.suppress(RetryLaterError), mock.patch.object(recorder_module, "_ADMISSION_TIMEOUT_SECONDS", 1):
+        while True:
+            calls.append(start_turn(text_router, MESSAGES, may_impose_limit=True, allowed_models=("a",)))
+    return sum(routing.record_usage(attempt, answer).cost for routing, attempt in calls)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only an answer shows that a limit is not enforced")
+def test_first_burst_for_a_model_that_exceeds_its_limit_stays_within_a_budget(open_text_router):
+    (text_router := open_text_router(1)).usage.set_firm_budget(0.1)
+    assert spend_beyond_limits(text_router) <= 0.101
+
+
+def test_model_that_has_exceeded_an_imposed_limit_gets_no_other(open_text_router):
+    (text_router := open_text_router(1)).usage.set_firm_budget(0.1)
+    text_router.usage.set_firm_budget(spend_beyond_limits(text_router) + 0.1)
+    assert spend_beyond_limits(text_router) <= 0.101
 
 
 def test_call_of_a_cheap_model_gets_no_limit_for_the_bound_of_an_expensive_one(open_text_router):

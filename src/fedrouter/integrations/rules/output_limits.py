@@ -7,10 +7,14 @@ _DECAY_FACTOR = 0.99
 
 
 class OutputLimits:
-    """A truncated answer is billed in vain, so a key's limit is twice the length of its longest recent answers."""
+    """A truncated answer is billed in vain, so a key's limit is twice the length of its longest recent answers.
+
+    `unbounded_models` have billed more than an imposed limit, as one does whose limit omits its reasoning.
+    """
 
     def __init__(self) -> None:
         self._raised_limits: dict[str, float] = {}
+        self.unbounded_models: set[str] = set()
 
     def get_limit(self, key_id: str) -> int:
         return _LIMIT_STEP * round(self._raised_limits.get(key_id, _MIN_LIMIT) / _LIMIT_STEP)
