@@ -145,6 +145,16 @@ def test_waiting_requests_do_not_poll_each_and_all_get_a_verdict(open_recorder):
     assert spy.call_count <= 4 * 200 + (200 + 40) * (time.monotonic() - start_time)
 
 
+@pytest.mark.parametrize("store_url", [None])
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each renewal holds the lock for several round trips")
+def test_idle_writer_takes_no_lock_while_another_one_spends(open_recorder, monkeypatch):
+    commit_records(idle_recorder := open_recorder(100))
+    asyncio.run(start_call(open_recorder(100), 5))
+    monkeypatch.setattr(leases.renew_leases, "function", renew := mock.Mock(wraps=leases.renew_leases.function))
+    commit_records(idle_recorder)
+    assert idle_recorder.start_syncing().writer_id not in str(renew.call_args_list)
+
+
 def test_writer_that_waited_for_the_lock_backs_off(open_recorder, firm_store):
     """Without a backoff, a waiting request causes a renewal at most 50 ms after each one."""
 
