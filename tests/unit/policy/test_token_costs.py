@@ -11,6 +11,8 @@ from fedrouter import ModelSpec, RoutingTable, build_table, create_blend
 from fedrouter.errors import InvalidInputError
 from fedrouter.formats.federation import PriceChange
 from fedrouter.formats.pricing import Prices, TokenUsage, compute_call_cost
+from fedrouter.numerics.task_pool import TaskPool
+from fedrouter.policy.builder.evidence import stack_summaries
 from fedrouter.policy.derivation import derive_table_data
 from tests.support.client_logs import create_rows, summarize_rows
 from tests.support.closed_loop import OUTPUT_TOKENS, ClosedLoop
@@ -35,9 +37,12 @@ def create_log(seed, factors=1.0, hit_rate=0.0, models=NAMES, length_factors=1.0
     return rows.replace_columns(cost=costs, input_tokens=tokens[0], cached_tokens=tokens[1], output_tokens=tokens[2])
 
 
+def summarize_logs(logs, pool=POOL):
+    return [replace(summarize_rows(log, models=pool), firm_id=f"firm-{index}") for index, log in enumerate(logs)]
+
+
 def build_from_logs(logs, pool=POOL):
-    summaries = [replace(summarize_rows(log, models=pool), firm_id=f"firm-{index}") for index, log in enumerate(logs)]
-    return build_table(summaries, pool)
+    return build_table(summarize_logs(logs, pool), pool)
 
 
 def get_costs(table, input_tokens=3000, cached_tokens=None):
@@ -68,7 +73,7 @@ def test_discounts_do_not_lower_the_shared_cost(token_firm_count):
 @pytest.mark.parametrize(
     ("paid_share", "answer_factor"),
     [
-        (0.5, 1),
+        (0.6, 1),
         (1, 0.4),
         pytest.param(0.8, 1, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="within the noise")),
     ],
@@ -82,6 +87,18 @@ def test_input_tokens_tell_a_discount_of_all_sources_from_shorter_answers(paid_s
     expected_costs = (3000 * LIST_PRICES[:, 0] + 500 * length_factors * LIST_PRICES[:, 2]) / 1e6
     assert get_costs(table) == pytest.approx(expected_costs, rel=0.1)
     assert table.header.provisional_models == ("b",) * (paid_share < 1)
+
+
+def test_discount_of_token_logs_on_all_models_moves_no_cost_beside_dollar_logs():
+    """Four of 12 firms log tokens, and three of those pay 60%. They are most of the sources of `a` alone."""
+    token_logs = [create_log(seed, 0.6) for seed in range(3)] + [create_log(3, models=NAMES[:2])]
+    dollar_logs = [create_log(seed, models=NAMES[:2] if seed < 13 else NAMES[1:]) for seed in range(10, 18)]
+    logs = token_logs + [log.replace_columns(input_tokens=-1, output_tokens=-1) for log in dollar_logs]
+    dollars = stack_summaries(summarize_logs(logs), POOL, {}, TaskPool(1)).cell_dollars
+    assert dollars[dollars > 0].mean() == pytest.approx(LIST_COSTS[0], rel=0.06)
+    table = build_from_logs(logs)
+    assert table.data.arrays.has_token_costs.tolist() == [1, 0, 0, 0]
+    assert get_costs(table) == pytest.approx(LIST_COSTS, rel=0.06)
 
 
 def test_two_firms_with_tokens_do_not_displace_the_dollars_of_the_others():

@@ -9,6 +9,13 @@ from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.period_sums import INITIAL_PERIOD
 from fedrouter.formats.table import ModelChange
 from fedrouter.numerics.arrays import Array
+from fedrouter.numerics.grouping import (
+    combine_keys,
+    compute_group_means,
+    compute_group_medians,
+    find_first_rows,
+    rank_keys,
+)
 
 # In log cost. Rounding, cache writes and fees stay within it.
 _MIN_STEP = 0.1
@@ -33,6 +40,21 @@ class Bills(NamedTuple):
 
     def find_latest_rows(self) -> Array:
         return np.flatnonzero((np.diff(self.firms, append=-1) != 0) | (np.diff(self.models, append=-1) != 0))
+
+
+def estimate_firm_shares(firms: Array, models: Array, periods: Array, weights: Array, ratios: Array) -> Array:
+    """Return, per cell, the share of the list price that its firm usually pays, as far as its source has that discount.
+
+    `ratios` are those of the cells' bills to their list prices. Only a source's first period counts, so that a later
+    price which nobody has entered stays visible.
+    """
+    sources = rank_keys(combine_keys((firms, models)))
+    first_periods = np.full(sources.max() + 1, periods.max())
+    np.minimum.at(first_periods, sources, periods)
+    shares = compute_group_means(ratios, sources, weights * (periods == first_periods[sources]))
+    source_firms = firms[find_first_rows(sources)]
+    usual_shares = compute_group_medians(shares, source_firms, np.ones(len(shares)))[source_firms]
+    return np.asarray(np.minimum(np.maximum(shares, usual_shares), 1)[sources])
 
 
 def detect_billed_changes(

@@ -16,7 +16,7 @@ from fedrouter.formats.pricing import TOKENS_PER_PRICE_UNIT, Prices, get_list_pr
 from fedrouter.formats.summary import Summary
 from fedrouter.numerics.clustering import compute_cluster_means, run_on_chunks
 from fedrouter.numerics.grouping import combine_keys, find_first_rows, rank_keys
-from fedrouter.policy.builder.bills import Bills
+from fedrouter.policy.builder.bills import Bills, estimate_firm_shares
 from fedrouter.policy.builder.dollar_sums import CostCells, add_dollar_bills, remove_paid_factors
 from fedrouter.policy.builder.task_offsets import merge_tags, restore_cost_offsets
 from fedrouter.policy.decision import MAX_INPUT_TOKENS
@@ -224,7 +224,12 @@ def _select_token_costs(
         (token_samples, samples, _TOKEN_SAMPLE_COUNT),
     ):
         has_token_costs &= token_values.sum(axis=0) > np.minimum(values.sum(axis=0) / 2, min_count - 1)
-    cells["cell_costs"] = np.where(has_token_costs[models], np.nan_to_num(output_costs), costs)
+    firm_shares, rows = np.ones(len(costs)), np.flatnonzero(has_tokens & (costs > 0) & (list_costs > 0))
+    if len(rows) and not (has_tokens & has_token_costs[models]).all():
+        bill_columns = firms, models, cells["cell_periods"], counts * list_costs, costs / np.maximum(list_costs, 1e-30)
+        firm_shares[rows] = estimate_firm_shares(*(column[rows] for column in bill_columns))
+    # Screening gives a firm one effect on all models, so its usual discount must be in none of them or in all.
+    cells["cell_costs"] = np.where(has_token_costs[models], np.nan_to_num(output_costs), costs / firm_shares)
 
     is_billed &= (costs > 0) & (list_costs > 0)
     rows = np.flatnonzero(has_token_costs[models] & is_billed)
@@ -240,6 +245,8 @@ def _select_token_costs(
     rows = rows[first_rows]
     periods = cells["cell_periods"][rows]
     bills = Bills(models[rows], firms[rows], periods, ratios, is_mixed & (periods == INITIAL_PERIOD))
+    # A firm's usual discount says nothing about the price that other firms' dollars hold.
+    common_bills = bills._replace(ratios=ratios / firm_shares[rows])
 
     cells["cell_dollars"], whole_costs = np.zeros(len(costs)), np.where(has_tokens, list_costs, costs)
     # A token sum whose prompts are withheld has no list price.
@@ -250,7 +257,7 @@ def _select_token_costs(
             cells["cell_input_tokens"], cells["cell_cost_offsets"],
         )  # fmt: skip
         cost_cells = CostCells(*(column[rows] for column in columns))
-        cells["cell_dollars"][rows] = remove_paid_factors(cost_cells, bills) * ~has_tokens[rows]
+        cells["cell_dollars"][rows] = remove_paid_factors(cost_cells, common_bills) * ~has_tokens[rows]
         bills = add_dollar_bills(bills, cost_cells)
     return has_token_costs, bills
 

@@ -1,0 +1,24 @@
+# The discount of firms that log tokens raised a shared cost
+
+**Found by** an independent tester, with real clients, a coordinator and a node.
+
+**How it showed.** A third of the firms log tokens, and half of those pay 60% of every list price. A model whose level comes from token sums cost up to 1.6 times the truth, and the other models 0.75 to 0.9 times.
+
+**Causes.**
+
+- A token sum was restated at list prices only for a model with token costs. Screening gives a firm one effect on all models, so its restated sums looked like the full price, and all others like discounts.
+- Three discounted firms' bills passed for the price that the other firms' dollars hold. Those dollars were then divided by 0.6.
+
+**Fix.** The bills record what a firm pays. Its usual share is the median over its models, in each source's first period. That share is removed from its sums of the other models, and from the bills that restate other firms' dollars.
+It is never more than the source's own discount. Replacing those sums by their list cost was rejected unbuilt: a price that nobody has entered would no longer show in them.
+
+| The tester's generator, seeds 901 to 918, 6 to 18 firms | Before | First cause fixed | Both |
+|---|---|---|---|
+| Federations with a model that is over 30% too high | 5 | 2 | 0 |
+| Lowest ratio of a model without token costs | 0.77 | 0.94 | 0.94 |
+
+Two of these seeds showed the second cause, so they are not held out for it. On the unused seeds 951 to 956, all ratios are 0.97 to 1.08, against 0.78 to 1.55.
+
+**Cost.** None measured. Federations whose logs all have tokens, or all lack them, are unchanged.
+
+**Test.** `test_discount_of_token_logs_on_all_models_moves_no_cost_beside_dollar_logs`.
