@@ -7,11 +7,12 @@ import numpy as np
 import pytest
 from scipy.special import expit
 
-from fedrouter import build_table, create_blend
+from fedrouter import RoutingTable, build_table, create_blend
 from fedrouter.client.evaluation.sampling import read_rows
 from fedrouter.client.ledger.state import Ledger
 from fedrouter.client.summarize.summarizer import summarize_with_ledger
 from fedrouter.formats.federation import EmbeddingSpace
+from fedrouter.policy.builder import build_table_data
 from tests.support.client_logs import create_rows
 
 MODELS, TASKS, DIMENSION, FIRM_COUNT = ("a", "b", "c"), ("draft", "research", "review"), 32, 12
@@ -69,6 +70,15 @@ def test_each_tag_gets_its_best_model_and_its_cost():
     assert estimate_tasks(table) == pytest.approx(expit(LOGITS), abs=0.05)
     costs = estimate_tasks(table, "cost")
     assert costs[2] / costs[0] == pytest.approx(2, rel=0.1)
+
+
+@pytest.mark.parametrize("sample_weight", [1000, 60_000])
+def test_large_log_of_one_expensive_task_does_not_lower_the_costs_of_other_firms(sample_weight):
+    factors, rows = np.array([1, 1, 4]), create_log(50, cost_factors=np.full(3, 4), row_count=60_000)
+    logs = [*(create_log(firm, cost_factors=factors) for firm in range(8)), rows.replace_columns(task=TASKS[2])]
+    summaries, weights = [summarize_rows(*entry) for entry in enumerate(logs)], {"firm-008": sample_weight}
+    data = build_table_data(summaries, MODELS, None, version=1, sample_weights=weights, tasks=TASKS).data
+    assert estimate_tasks(RoutingTable(data), "cost") / factors[:, None] == pytest.approx(0.00055, rel=0.15)
 
 
 @pytest.mark.parametrize("firm_count", [1, 3])

@@ -11,6 +11,8 @@ from fedrouter.numerics.grouping import combine_keys, rank_keys
 _LIMIT = MAX_MEMBER_OFFSETS[1]
 # The usual shares of the tags weigh as much as this many evaluations of one model and period.
 _PRIOR_COUNT = 30
+# Beside a firm's own evaluations, those of all firms weigh as much as this many at most.
+_MAX_POOLED_COUNT = 300
 
 
 class TaskMixes(NamedTuple):
@@ -20,21 +22,31 @@ class TaskMixes(NamedTuple):
     offset_factors: Floats
 
 
-def estimate_task_mixes(cells: Array, usual_shares: Array, mean_shares: Array) -> TaskMixes:
-    """A cell counts one tag. Its other members get `usual_shares` [C, T], weighted by their model's and period's."""
+def estimate_task_mixes(
+    cells: Array, cell_firms: Array, cell_weights: Array, usual_shares: Array, mean_shares: Array
+) -> TaskMixes:
+    """A cell counts one tag. Its other members get `usual_shares` [C, T], weighted by their model's and period's.
+
+    `cell_weights` [C] apply where the cells of several firms are pooled.
+    """
     periods = np.unique(cells["period"], return_inverse=True)[1]
     groups = rank_keys(combine_keys((cells["model"], periods, has_flag(cells, SumFlag.ROUTED))))
     tasks, shape = cells["task"].astype(np.intp) - 1, (groups.max() + 1, len(mean_shares))
     counts, logit_sums, log_cost_sums = (
-        np.bincount(groups * shape[1] + tasks, cells[name], shape[0] * shape[1]).reshape(shape)
+        np.bincount(groups * shape[1] + tasks, cell_weights * cells[name], shape[0] * shape[1]).reshape(shape)
         for name in ("count", *TASK_OFFSET_FIELDS)
     )
-    weights = (counts / np.maximum(mean_shares, 1e-9) + _PRIOR_COUNT).astype(np.float32)
-    shares, rows = np.maximum(usual_shares, 1e-6) * weights[groups], np.arange(len(cells))
+    weights = counts / np.maximum(mean_shares, 1e-9) + _PRIOR_COUNT
+    weights *= np.minimum(_MAX_POOLED_COUNT / (weights @ mean_shares), 1)[:, None]
+    sources = rank_keys(combine_keys((groups, cell_firms)))
+    own_counts = np.bincount(sources * shape[1] + tasks, cells["count"], (sources.max() + 1) * shape[1])
+    own_weights = (own_counts.reshape(-1, shape[1]) / np.maximum(mean_shares, 1e-9)).astype(np.float32)
+    shares = np.maximum(usual_shares, 1e-6) * (weights.astype(np.float32)[groups] + own_weights[sources])
+    rows = np.arange(len(cells))
     shares[rows, tasks], own_shares = 0, cells["task_count"] / cells["count"]
     shares *= ((1 - own_shares) / np.maximum(shares.sum(axis=1), 1e-30))[:, None]
     own_logits, own_log_costs = (cells[name] / cells["count"] for name in TASK_OFFSET_FIELDS)
-    logits, log_costs = ((sums / np.maximum(counts, 1)).astype(np.float32) for sums in (logit_sums, log_cost_sums))
+    logits, log_costs = ((sums / np.maximum(counts, 1e-30)).astype(np.float32) for sums in (logit_sums, log_cost_sums))
     offset_logits = own_shares * own_logits + (shares * logits[groups]).sum(axis=1)
     offset_factors = 1 + own_shares * np.expm1(own_log_costs) + (shares * np.expm1(log_costs)[groups]).sum(axis=1)
     shares[rows, tasks] = own_shares

@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 from fedrouter.formats.period_sums import SumFlag, has_flag
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableData
 from fedrouter.numerics.clustering import center_clusters
-from fedrouter.numerics.grouping import combine_keys, compute_group_means, compute_group_medians
+from fedrouter.numerics.grouping import combine_keys, compute_group_means, compute_group_medians, find_first_rows
 from fedrouter.policy.builder.bound import compute_pair_limit
 from fedrouter.policy.builder.center_estimates import estimate_centroids
 from fedrouter.policy.builder.evidence import Evidence
@@ -33,6 +33,8 @@ _CHUNK_ROW_COUNT, _MAX_CELL_COUNT = 16384, 1 << 20
 _COST_STEP_COUNT = 5
 # A cell's cost counts up to this multiple of its source's median.
 _MAX_COST_RATIO = 5.0
+# In a model's mix of tags, a source counts with at most this many evaluations.
+_MAX_SOURCE_COUNT = 100
 
 
 class _CostResiduals(NamedTuple):
@@ -52,14 +54,18 @@ def add_task_arrays(
     cells = cells[~np.isin(evidence.firm_ids, list(flagged_firms))[evidence.firms[cells["centroid"]]]]
     if not len(cells):
         return table
-    tagged_shares = _compute_tagged_shares(evidence, cells)
+    firm_weights = _compute_firm_weights(evidence)
+    tagged_shares = _compute_tagged_shares(evidence, cells, firm_weights)
     model_counts, draws = np.bincount(cells["model"]), np.random.default_rng(settings.seed).random(len(cells))
     cells = cells[draws * model_counts[cells["model"]] < _MAX_CELL_COUNT / np.count_nonzero(model_counts)]
     rows, centroids = np.unique(cells["centroid"], return_inverse=True)
     points, firms, tasks = evidence.centroids[rows], evidence.firms[rows], cells["task"].astype(np.intp) - 1
-    center, mean_shares, loadings = _fit_task_shares(points, firms, centroids, tasks, cells["count"], task_count)
+    center, mean_shares, loadings = _fit_task_shares(
+        points, firms, centroids, tasks, cells["count"], task_count, firm_weights
+    )
     shares = (mean_shares + (points - center) @ loadings).astype(np.float32)[centroids]
-    mixes = estimate_task_mixes(cells, shares, mean_shares)
+    weights = firm_weights[firms[centroids]]
+    mixes = estimate_task_mixes(cells, firms[centroids], weights, shares, mean_shares)
     surprises = mixes.shares - shares
 
     effects, similarity = np.zeros((task_count, 2, len(table.header.models))), Similarity(table.header.models)
@@ -91,7 +97,9 @@ def add_task_arrays(
     scores = effects - np.tensordot(mean_shares, effects, 1)
     sample = _normalize_shares(shares[:: len(shares) // _CHUNK_ROW_COUNT + 1])
     scores[:, 1] -= (np.log(sample @ np.exp(scores[:, 1])) - sample @ scores[:, 1]).mean(axis=0)
-    quality_levels, cost_factors = _compute_mix_levels(cells["model"], mixes, shares, effects, quality[1], costs.counts)
+    quality_levels, cost_factors = _compute_mix_levels(
+        cells["model"], mixes, shares, effects, weights * quality[1], weights * costs.counts, costs.sources
+    )
     scores -= [tagged_shares * quality_levels, np.log1p(tagged_shares * (cost_factors - 1))]
     arrays = {
         "task_vectors": vectors,
@@ -104,7 +112,7 @@ def add_task_arrays(
 
 def _fit_task_shares(
     points: Floats, firms: NDArray[np.intp], centroids: NDArray[np.intp], tasks: NDArray[np.intp], counts: Floats,
-    task_count: int,
+    task_count: int, firm_weights: Floats,
 ) -> tuple[Floats, Floats, Floats]:  # fmt: skip
     """Return the mean of `points` [N, D], the tasks' shares [T] there, and their slopes [D, T] within firms.
 
@@ -114,7 +122,8 @@ def _fit_task_shares(
     weights = sums.sum(axis=1)
     centered = center_clusters(points, firms, weights)
     gram = (centered.T * weights.astype(np.float32)) @ centered + _PREDICTION_PENALTY * np.eye(points.shape[1])
-    return weights @ points / weights.sum(), sums.sum(axis=0) / weights.sum(), np.linalg.solve(gram, centered.T @ sums)
+    factors = firm_weights[firms] / (firm_weights[firms] @ weights)
+    return factors * weights @ points, factors @ sums, np.linalg.solve(gram, centered.T @ sums)
 
 
 def _normalize_shares(shares: Floats) -> Floats:
@@ -122,31 +131,45 @@ def _normalize_shares(shares: Floats) -> Floats:
     return np.asarray(shares / shares.sum(axis=1, keepdims=True))
 
 
-def _compute_tagged_shares(evidence: Evidence, tagged_cells: NDArray[Any]) -> Floats:
+def _compute_firm_weights(evidence: Evidence) -> Floats:
+    """Return the factor [firm_count] that reduces a firm's uploaded counts to at most the median firm's.
+
+    The table's other terms describe a typical firm, so a large log must not set the mix of tags that they hold.
+    """
+    totals = np.bincount(evidence.firms[evidence.cell_centroids], evidence.cell_counts, len(evidence.firm_ids))
+    max_total = np.median(totals[totals > 0])
+    return np.asarray(evidence.credits * max_total / np.maximum(totals, max_total))
+
+
+def _compute_tagged_shares(evidence: Evidence, tagged_cells: NDArray[Any], firm_weights: Floats) -> Floats:
     """Return the share [M] of each model's evaluations that `tagged_cells` hold."""
-    counts = tagged_cells["count"] * evidence.credits[evidence.firms[tagged_cells["centroid"]]]
-    totals = np.bincount(evidence.cell_models, evidence.cell_counts, evidence.model_count)
+    counts = tagged_cells["count"] * firm_weights[evidence.firms[tagged_cells["centroid"]]]
+    weights = (firm_weights / evidence.credits)[evidence.firms[evidence.cell_centroids]]
+    totals = np.bincount(evidence.cell_models, evidence.cell_counts * weights, evidence.model_count)
     return np.bincount(tagged_cells["model"], counts, evidence.model_count) / np.maximum(totals, 1e-30)
 
 
 def _compute_mix_levels(
     models: NDArray[Any], mixes: TaskMixes, shares: Floats, effects: Floats, quality_precisions: Floats,
-    cost_counts: Floats,
+    cost_counts: Floats, sources: NDArray[np.intp],
 ) -> tuple[Floats, Floats]:  # fmt: skip
     """Return the logits [M] and cost factors [M] that the table's other terms hold for each model's own mix of tags.
 
     They are the `effects` of the tags in its cells, less those that the cells' offsets have already removed.
     """
     logits = ((mixes.shares - shares) * effects[:, 0].T[models]).sum(axis=1) - mixes.offset_logits
-    factors = np.exp(effects[:, 1].T, dtype=np.float32)[models]
+    factors, model_count = np.exp(effects[:, 1].T, dtype=np.float32)[models], effects.shape[2]
     ratios = (mixes.shares * factors).sum(axis=1) / (_normalize_shares(shares) * factors).sum(axis=1)
-    logit_sums, precisions, ratio_sums, offset_sums = (
-        np.bincount(models, values, effects.shape[2])
-        for values in (
-            quality_precisions * logits, quality_precisions, cost_counts * ratios, cost_counts * mixes.offset_factors
-        )
-    )  # fmt: skip
-    return logit_sums / (precisions + 1e-30), (ratio_sums + 1e-30) / (offset_sums + 1e-30)
+    logit_sums, precisions = (np.bincount(models, quality_precisions * values, model_count) for values in (logits, 1))
+    counts, ratio_sums, offset_sums = (
+        np.bincount(sources, cost_counts * values) for values in (1, ratios, mixes.offset_factors)
+    )
+    # A firm whose answers are far longer than the others' has an effect of its own, so the median source sets a level.
+    # The lower median gives the higher cost.
+    log_factors = np.log((ratio_sums + 1e-30) / (offset_sums + 1e-30))
+    source_models = models[find_first_rows(sources)].astype(np.intp)
+    levels = -compute_group_medians(-log_factors, source_models, np.minimum(counts, _MAX_SOURCE_COUNT))
+    return logit_sums / (precisions + 1e-30), np.exp(np.pad(levels, (0, model_count - len(levels))))
 
 
 def _linearize_costs(
