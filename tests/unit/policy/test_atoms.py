@@ -123,6 +123,22 @@ def test_atoms_outlast_a_round_of_routed_rows_that_cannot_confirm_them():
     assert dampings[0] == previous.data.arrays.slope_dampings[0] > 0
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each round learns the dictionary from its own centroids")
+def test_sequential_table_keeps_its_atoms_when_the_logs_shrink():
+    previous, summaries = get_table("shared"), []
+    options = {"models": MODELS, "embedding_space": EmbeddingSpace(dimension=DIMENSION), "table": previous}
+    for firm in range(FIRM_COUNT):
+        (embeddings, quality), rng = sample_queries(firm, 250, stream=5), np.random.default_rng([firm, 5, 1])
+        models = previous.route_batch(embeddings).models
+        scores = 1.0 * (rng.random(250) < quality[np.arange(250), np.searchsorted(MODELS, models)])
+        rows = create_rows(250, firm, [0], MODELS, DIMENSION).replace_columns(
+            embedding=embeddings, model=models, quality=scores, cost=0.001, table_version=previous.version
+        )
+        summaries.append(summarize_with_ledger(Ledger(), rows, firm_id=f"firm-{firm}", **options))
+    regret, linear_regret = measure_regrets("shared", build_table(summaries, MODELS, previous))
+    assert regret < 0.6 * linear_regret
+
+
 def test_atoms_end_once_their_groups_no_longer_explain_the_qualities():
     previous = get_table("shared")
     assert previous.data.arrays.atom_vectors.size

@@ -15,6 +15,7 @@ from fedrouter.formats.federation import PriceChange
 from fedrouter.policy.builder import build_table_data
 from fedrouter.policy.builder.bills import Bills, detect_billed_changes
 from fedrouter.policy.derivation import derive_table_data
+from fedrouter.router.state import table_loader
 from tests.support.billed_federation import PRICE_HISTORIES, BilledFederation
 from tests.support.client_logs import create_rows, summarize_rows
 from tests.support.closed_loop import ClosedLoop
@@ -455,6 +456,42 @@ def test_unstated_step_in_later_dollars_underprices_neither_a_discount_nor_short
     assert get_costs(blended, None) == pytest.approx(0.6 * LIST_COSTS, rel=0.06)
     for bills in (0.6 * LIST_PRICES @ [20_000, 0, 500], LIST_PRICES @ [20_000, 0, 300]):
         assert (get_costs(blended, 20_000) > bills / 1e6).all()
+
+
+def create_log_with_longer_prompts(has_later_tokens):
+    """After dollars of all models, the prompts double, and the firm uses only `a` and `b`."""
+    rows = create_log(11, models=NAMES[:2], row_count=3000)
+    prompt_costs = rows.input_tokens * LIST_PRICES[np.searchsorted(NAMES, rows.model), 0] / 1e6
+    rows = rows.replace_columns(input_tokens=2 * rows.input_tokens, cost=rows.cost + prompt_costs, timestamp=2)
+    return remove_tokens(create_log(10).replace_columns(timestamp=1)) + remove_tokens(rows, not has_later_tokens)
+
+
+@pytest.mark.parametrize(
+    "has_later_tokens",
+    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="taken for prices"))],
+)
+def test_longer_prompts_raise_the_costs_of_models_that_the_firm_no_longer_uses(table, has_later_tokens):
+    blended = blend_log(table, create_log_with_longer_prompts(has_later_tokens))
+    assert get_costs(blended, None) == pytest.approx(LIST_PRICES @ [6000, 0, 500] / 1e6, rel=TOLERANCE)
+
+
+@pytest.mark.parametrize(("audit_format_version", "expected_share"), [(6, 0.63), (7, 0.63), (8, 1)])
+def test_replay_prices_shorter_earlier_prompts_by_the_rules_of_its_audit_log(
+    table, tmp_path, audit_format_version, expected_share
+):
+    blend = create_blend(create_log_with_longer_prompts(True), table)
+    (path := table_loader._get_blend_path(tmp_path, blend.digest)).parent.mkdir(parents=True, exist_ok=True)
+    path.write_bytes(blend.to_bytes())
+    replayed = table_loader._restore_table(tmp_path, table.data, blend.digest, audit_format_version)
+    assert get_costs(replayed, 6000)[3] == pytest.approx(
+        expected_share * LIST_PRICES[3] @ [6000, 0, 500] / 1e6, rel=0.06
+    )
+
+
+def test_later_discount_on_the_models_in_use_does_not_lower_the_costs_of_the_others(table):
+    later_rows = create_log(11, 0.6, models=NAMES[:2]).replace_columns(timestamp=2)
+    blended = blend_log(table, remove_tokens(create_log(10).replace_columns(timestamp=1)) + later_rows)
+    assert get_costs(blended) == pytest.approx(LIST_COSTS * [0.6, 0.6, 1, 1], rel=TOLERANCE)
 
 
 @pytest.mark.parametrize("stated_share", [None, 0.5])

@@ -9,7 +9,7 @@ from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.router.audit.segments import AUDIT_FORMAT_VERSION
 from tests.support.routing import create_embeddings
 
-FIXTURE_PATH = Path(__file__).parents[2] / "fixtures/prepared-v12.table"
+FIXTURE_PATH = Path(__file__).parents[2] / "fixtures/prepared-v13.table"
 
 
 def test_stored_file_routes_like_the_table_that_it_holds():
@@ -23,7 +23,7 @@ def test_stored_file_routes_like_the_table_that_it_holds():
             assert table.route(embedding, task="review") == source.route(embedding, task="review")
 
 
-@pytest.mark.parametrize("name", [f"prepared-v{version}.table" for version in (2, 5, 6, 7, 8, 9, 10, 11)])
+@pytest.mark.parametrize("name", [f"prepared-v{version}.table" for version in (2, 5, 6, 7, 8, 9, 10, 11, 12)])
 def test_file_of_an_earlier_layout_is_refused_so_that_the_node_prepares_it_again(name):
     with pytest.raises(InvalidTableError, match="layout_version"):
         RoutingTable.from_prepared(FIXTURE_PATH.with_name(name).read_bytes())
@@ -31,7 +31,7 @@ def test_file_of_an_earlier_layout_is_refused_so_that_the_node_prepares_it_again
 
 def test_layout_version_rises_with_the_audit_format():
     """A file holds an applied blend, which must follow the rules that AUDIT_FORMAT_VERSION names. Raise both."""
-    assert (AUDIT_FORMAT_VERSION, FIXTURE_PATH.name) == (7, "prepared-v12.table")
+    assert (AUDIT_FORMAT_VERSION, FIXTURE_PATH.name) == (8, "prepared-v13.table")
 
 
 def test_every_changed_byte_and_truncation_is_refused():

@@ -20,7 +20,7 @@ Buffer = bytes | bytearray | memoryview | mmap
 
 _MAGIC = b"FRPACKED"
 # Raise this with any change to the meaning of PackedTable, or to how a blend is applied.
-_LAYOUT_VERSION = 12
+_LAYOUT_VERSION = 13
 # Magic, layout version, index size, offset of the table's content, and the checksum from here to that offset.
 _PREFIX = struct.Struct("<8sIIQQ")
 

@@ -29,8 +29,8 @@ from fedrouter.router.storage.log_files import append_content, delete_expired_fi
 # Version 2 adds each request's context to its record.
 # Versions 3 and 4 have the layout of version 2. Their decisions follow the rules of table format versions 4 and 5.
 # Version 5 has more parameters, typed label values, and masks and rankings for any `model_count`.
-# Versions 6 and 7 have the layout of version 5, and each has other rules for a blend.
-AUDIT_FORMAT_VERSION = 7
+# Versions 6 to 8 have the layout of version 5, and each has other rules for a blend.
+AUDIT_FORMAT_VERSION = 8
 _MAGIC = b"FRAUDIT\0"
 _HEADER = struct.Struct("<8sHHIQQQ64sH22x")
 _NAME_PATTERN = re.compile(r"([0-9a-f]{20})-([0-9]{1,20})-([0-9]{1,20})\.audit")

@@ -334,7 +334,11 @@ def _restore_table(data_directory: Path, data: TableData, blend_digest: str, aud
         return RoutingTable(apply_released_rules(data, blend))
     if audit_format_version == 5:
         return RoutingTable(audit_5_blend_rules.apply_blend(data, blend))
-    return RoutingTable(apply_blend(data, blend, has_audit_6_rules=audit_format_version == 6))
+    return RoutingTable(
+        apply_blend(
+            data, blend, has_audit_6_rules=audit_format_version == 6, has_audit_7_costs=audit_format_version <= 7
+        )
+    )
 
 
 def _get_blend_path(data_directory: Path, digest: str) -> Path:

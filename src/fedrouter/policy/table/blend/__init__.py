@@ -27,13 +27,16 @@ from fedrouter.policy.table.exploration import select_firm_bonuses
 __all__ = ["Blend", "BlendHeader", "RowDetails", "apply_blend", "load_blend"]
 
 
-def apply_blend(table: TableData, blend: Blend, has_audit_6_rules: bool = False) -> TableData:
+def apply_blend(
+    table: TableData, blend: Blend, has_audit_6_rules: bool = False, has_audit_7_costs: bool = False
+) -> TableData:
     """Return `table` with the firm's preferences, margins, costs and own prices. The version stays the same.
 
     `has_audit_6_rules` replays audit logs of format version 6, whose blends had no slope and deferred no rows.
+    `has_audit_7_costs` replays those up to version 7, whose blends took earlier, shorter prompts for a discount.
     """
     with threadpool_limits(1):
-        table, rows, grades = apply_costs(table, blend)
+        table, rows, grades = apply_costs(table, blend, has_audit_7_costs)
         return _apply_grades(blend, table, rows, grades, has_audit_6_rules) if len(blend.quality) else table
 
 
@@ -68,7 +71,9 @@ def _apply_grades(
     return add_uncertainty(table, blend, posterior, region_counts, routed_count, period_row_count)
 
 
-def apply_costs(table: TableData, blend: Blend) -> tuple[TableData, Predictions, Grades]:
+def apply_costs(
+    table: TableData, blend: Blend, has_audit_7_costs: bool = False
+) -> tuple[TableData, Predictions, Grades]:
     """Return `table` with the firm's costs, and the result of `select_grades`."""
     table.header.embedding_space.check_match(blend.header.embedding_space, "the blend")
     if table.header.blend_digest:
@@ -78,7 +83,7 @@ def apply_costs(table: TableData, blend: Blend) -> tuple[TableData, Predictions,
     format_version = max(table.header.format_version, EXTENDED_FORMAT_VERSION)
     header = msgspec.structs.replace(table.header, blend_digest=blend.digest, format_version=format_version)
     shared, prices = TableData(header, table.arrays), blend.header.prices
-    table = apply_prices(correct_costs(shared, predictions, details, prices), prices)
+    table = apply_prices(correct_costs(shared, predictions, details, prices, has_audit_7_costs), prices)
     table = price_unlisted_models(table, shared, predictions, details, prices)
     return table, *select_grades(table, blend, predictions)
 

@@ -174,6 +174,19 @@ def follow_later_prompts(
     return usage._replace(table_counts=usage.table_counts * np.where([is_later, 0 * is_later], factor, 1)), factor
 
 
+def follow_earlier_prompts(usage: Usage, priced: PricedRows, cached_shares: Floats) -> Usage:
+    """Return `usage` with shorter prompts in the rows before the first count, if every model's dollars were lower then.
+
+    Those dollars would otherwise pass for a discount on each model that the firm has not used since.
+    """
+    reversed_usage = usage._replace(times_ms=usage.times_ms.max(initial=0) + 1 - usage.times_ms)
+    shortened, factor = follow_later_prompts(
+        reversed_usage, priced, cached_shares, np.zeros((len(priced.group_models), 3))
+    )
+    # Higher dollars may precede a new discount on the compared models alone.
+    return usage._replace(table_counts=shortened.table_counts) if factor < 1 else usage
+
+
 def sum_counts(usage: Usage, group_models: Array) -> Observations:
     """Return the sum of all input tokens, and for each group its model's sum of output tokens."""
     parts, rows = np.nonzero(usage.counts * usage.table_counts > 0)

@@ -14,6 +14,7 @@ from fedrouter.policy.table.blend.bill_model import Fit, Observations, Prior, fi
 from fedrouter.policy.table.blend.bills import (
     PricedRows,
     Usage,
+    follow_earlier_prompts,
     follow_later_prompts,
     measure_usage,
     price_rows,
@@ -37,7 +38,9 @@ _UNCOUNTED_PRECISION = np.array([[25, -20, 0], [-20, 25, 0], [0, 0, 9]]) / 9
 _LIST_LOG_LOSS, _CACHE_LOSS = 2.0, 2.0
 
 
-def correct_costs(table: TableData, rows: Predictions, details: RowDetails, prices: Sequence[ModelSpec]) -> TableData:
+def correct_costs(
+    table: TableData, rows: Predictions, details: RowDetails, prices: Sequence[ModelSpec], has_audit_7_costs: bool
+) -> TableData:
     """Scale the costs to those in the log. A model in `prices` keeps the scale of its prices, for `apply_prices`."""
     arrays, pool = table.arrays, table.header.models
     usage = measure_usage(table, rows, details, _compute_table_prompts(table, rows))
@@ -62,8 +65,11 @@ def correct_costs(table: TableData, rows: Predictions, details: RowDetails, pric
     priced = price_rows(table, usage, shares)
     has_own_price = np.isin([model.name for model in pool], [model.name for model in prices])
     stated_prices = _list_stated_prices(table, prices, has_own_price)
+    table_counts = usage.table_counts
     usage, prompt_factor = follow_later_prompts(usage, priced, shares, stated_prices)
-    if prompt_factor != 1:
+    if not has_audit_7_costs:
+        usage = follow_earlier_prompts(usage, priced, shares)
+    if usage.table_counts is not table_counts:
         priced = price_rows(table, usage, shares)
     (factors, loss), free_fit = _fit_usage(table, usage, priced, shares, stated_prices, has_own_price)
     if abs(step := _infer_cache_step(table, usage, priced, shares, is_stated, free_fit.factors)) > _MIN_CACHE_STEP:
