@@ -15,3 +15,5 @@ the variance along its slopes from each residual, so steeper slopes gave larger 
 **Not explained.** Another of 150 generated builds logs an overflow in the firms' cost ratios, before and after this fix. It gives a valid table, whose costs were not checked.
 
 **Test.** `test_large_firm_whose_centroids_scatter_like_small_ones_does_not_make_the_costs_diverge`.
+
+A later search found no overflow in 546 builds with `RuntimeWarning` as an error. They had 1 to 8 firms, 2 to 32 dimensions, counts that differed a thousandfold, costs from 1e-39 to 1e5 times the usual ones, and in part list prices and a previous table.

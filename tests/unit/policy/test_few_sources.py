@@ -350,6 +350,14 @@ def test_two_of_six_sources_that_triple_their_costs_raise_the_price_only_without
     assert table.data.header.provisional_models == ("middle",)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the uploads equal those of four discounted sources")
+def test_two_of_six_sources_that_triple_their_costs_take_no_traffic_from_an_unlisted_model(cooperative):
+    cooperative.quality[:, 2] = cooperative.quality[:, :2].max(axis=1) + 0.2
+    summaries = create_summaries(cooperative, 6, firm_count=40, model=2)
+    summaries[:2] = [change_model(entry, cost_factor=3, model=2) for entry in summaries[:2]]
+    assert build_with_flags(summaries)[0].route_batch(cooperative.centers).models == cooperative.best_models
+
+
 def test_model_that_two_of_four_sources_find_outstanding_keeps_the_lower_quality():
     """Either pair may be false. See journal/builder-limits.md."""
     table, _ = build_with_flags(create_pool_summaries(4, 2, quality_shift=0.22), POOL)
