@@ -16,3 +16,5 @@ That gives a decision's boundary between those two models, and an approximate on
 
 **Tests.** `test_comparison_scores_the_choices_of_a_node_behind_long_prompts` and `test_grades_go_to_the_models_that_the_limit_for_long_prompts_leaves`.
 `test_both_routers_and_the_budget_use_the_rows_lengths` asserted the bug for the table, and now requires a node's choices row by row.
+`test_grades_follow_the_firms_own_prices_and_cost_weight` assumed that an input price of 100 instead of 5 excludes a model at a weight of 10, although a node chooses it if it is better by 0.05.
+It now has a weight of 200, which has no limit, and a price of 9.75. The weighted difference is the same.

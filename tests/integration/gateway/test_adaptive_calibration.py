@@ -119,10 +119,11 @@ def test_grades_of_a_failing_model_go_to_the_others_of_a_plain_list_of_queries(c
 
 
 def test_grades_follow_the_firms_own_prices_and_cost_weight(calibrate, tmp_path):
+    """Below a weight of 200, the limit for long prompts lets a better model win at any input price."""
     config = tomllib.loads((tmp_path / "gateway.toml").read_text())
-    config["upstreams"]["rival-1"]["input_price"] = 100
+    config["upstreams"]["rival-1"]["input_price"] = 9.75
     (tmp_path / "gateway.toml").write_text(format_toml(config))
-    assert "rival-1" not in calibrate("--max-spend=99", "--grades=40", "--cost-weight=10")["graded_counts"]
+    assert "rival-1" not in calibrate("--max-spend=99", "--grades=40", "--cost-weight=200")["graded_counts"]
     assert "rival-1" in calibrate("--max-spend=99", "--grades=80", "--cost-weight=0")["graded_counts"]
 
 

@@ -117,7 +117,7 @@ def test_template_of_one_firm_is_in_no_region_center_of_a_small_federation():
     assert (normalize_rows(centers) @ PHRASES[0]).max() < 0.5
 
 
-def measure_regret_ratio(world, row_count=None):
+def measure_regret_ratio(world, firm_ids, row_count=None):
     """Return the regret with the rule over that without it. `row_count` limits each log."""
 
     def measure_regret():
@@ -128,7 +128,7 @@ def measure_regret_ratio(world, row_count=None):
 
     firms, keywords = range(world.firm_count), {"models": world.models, "embedding_space": world.embedding_space}
     summaries = [
-        summarize_with_ledger(Ledger(), world.get_log(firm, row_count), firm_id=f"f{firm}", **keywords)
+        summarize_with_ledger(Ledger(), world.get_log(firm, row_count), firm_id=firm_ids[firm], **keywords)
         for firm in firms
     ]
     with mock.patch("fedrouter.policy.builder.remove_private_directions", lambda evidence, _: evidence):
@@ -138,12 +138,15 @@ def measure_regret_ratio(world, row_count=None):
 
 def test_removing_private_directions_raises_regret_by_at_most_5_percent():
     worlds = (create_world("nonlinear", seed, firm_count=30, scale=0.1, dimension=64) for seed in (0, 5, 6))
-    assert np.mean([measure_regret_ratio(world, 6000) for world in worlds]) <= 1.05
+    assert np.mean([measure_regret_ratio(world, [f"f{firm}" for firm in range(30)], 6000) for world in worlds]) <= 1.05
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="with the rule, this table has no curvatures")
-def test_removing_private_directions_raises_the_regret_of_100_firms_by_at_most_5_percent():
-    assert measure_regret_ratio(create_world("nonlinear", 301, firm_count=100, scale=0.05)) <= 1.05
+def test_removing_private_directions_raises_the_regret_of_100_firms_by_at_most_5_percent(monkeypatch):
+    # Without the rule, the curvatures have a significance of 5.3, which rounding errors could move below the usual 5.
+    monkeypatch.setattr("fedrouter.policy.builder.model.curvature._MIN_SIGNIFICANCE", 3.0)
+    world = create_world("nonlinear", 301, firm_count=100, scale=0.05)
+    assert measure_regret_ratio(world, world.firm_ids) <= 1.05
 
 
 def test_dictionary_has_no_atom_for_a_phrase_that_overlaps_the_centroids_of_other_firms_only_weakly():
