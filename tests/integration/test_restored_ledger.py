@@ -104,6 +104,25 @@ def test_ledger_in_a_firm_store_needs_a_confirmation_on_a_machine_with_an_earlie
     assert LedgerStore(tmp_path / "old-state").load_header().sequence == 3
 
 
+@pytest.mark.replicated
+def test_confirmation_does_not_cover_a_later_restore(tmp_path, postgres_database_url):
+    with run_coordinator(tmp_path / "coordinator") as coordinator:
+        (credentials := coordinator.admin.add_firm("firm", 100)).save(tmp_path / "firm.json")
+        upload = partial(upload_log, ROWS, credentials, tmp_path / "state", store_url=postgres_database_url)
+        coordinator.admin.open_round()
+        coordinator.admin.wait_for_round(upload().round_id)
+        for name in ("first", "second"):
+            back_up_coordinator(coordinator.directory, tmp_path / name)
+    for name in ("first", "second"):
+        with run_coordinator(tmp_path / name) as coordinator:
+            coordinator.admin.recover()
+            with pytest.raises(LedgerError, match="confirm-ledger"):
+                upload()
+            confirm_ledger(tmp_path, "state", f"--store-url={postgres_database_url}", expected_status=0)
+    for path in (get_checkpoint_path(credentials), get_checkpoint_path(credentials).with_suffix(".confirmed")):
+        path.unlink()
+
+
 @pytest.mark.parametrize("is_rebooted", [False, True])
 def test_reset_of_an_old_ledger_releases_only_later_rows(firm, tmp_path, is_rebooted):
     if is_rebooted:

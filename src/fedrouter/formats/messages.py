@@ -60,6 +60,7 @@ class FederationStatus(msgspec.Struct, frozen=True, kw_only=True):
     """Reply to `GET /v1/federation`. `ledger_sequence` and `latest_receipt` are those of the calling firm.
 
     `is_ledger_restored` means that `ledger_sequence` comes from a restored store, and may be too low.
+    `recovery_identifier` differs after each recovery from a restore.
     `rubric` tells graders how to score.
     """
 
@@ -78,6 +79,7 @@ class FederationStatus(msgspec.Struct, frozen=True, kw_only=True):
     discarded_periods: tuple[tuple[int, int], ...] = ()  # Half-open ranges of table versions that uploads omit.
     embedder: EmbedderSpec | None = None
     tasks: tuple[str, ...] = ()
+    recovery_identifier: int = 0
 
 
 class Progress(msgspec.Struct, frozen=True):

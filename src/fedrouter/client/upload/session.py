@@ -125,7 +125,8 @@ class LedgerSession:
         self.status = fetch_status(connection)
         self._checkpoint_path = get_checkpoint_path(connection.credentials)
         self._checkpoint = load_checkpoint(self._checkpoint_path)
-        # It exists from `confirm_ledger` until the coordinator's record is current again.
+        # It exists from `confirm_ledger` until the coordinator's record is current again. An idle machine keeps it
+        # beyond that, so it names its recovery.
         self._confirmation_path = self._checkpoint_path.with_suffix(".confirmed")
         if not self.status.is_ledger_restored:
             self._confirmation_path.unlink(missing_ok=True)
@@ -143,7 +144,7 @@ class LedgerSession:
     def check_ledger(self, header: LedgerHeader) -> None:
         """Refuse a missing or old ledger, which would release some queries a second time in other groups."""
         recorded = self._require_checkpoints(header)
-        if self.status.is_ledger_restored and self.store.is_shared and not self._confirmation_path.exists():
+        if self.status.is_ledger_restored and self.store.is_shared and not self._is_recovery_confirmed():
             raise LedgerError(
                 "the coordinator was restored, and any machine with the firm store may have made the last upload, so "
                 "the store's ledger cannot be verified. Run `fedrouter client confirm-ledger` if the firm store was "
@@ -166,9 +167,13 @@ class LedgerSession:
         self._checkpoint = self._checkpoint or Checkpoint(0, "")
         self._require_checkpoints(header)
         if self.status.is_ledger_restored and self.store.is_shared:
-            write_file_atomically(self._confirmation_path, b"")
+            write_file_atomically(self._confirmation_path, b"%d" % self.status.recovery_identifier)
         self.check_ledger(header)
         self._save_checkpoint(self._checkpoint)
+
+    def _is_recovery_confirmed(self) -> bool:
+        path = self._confirmation_path
+        return path.exists() and path.read_bytes() == b"%d" % self.status.recovery_identifier
 
     def _require_checkpoints(self, header: LedgerHeader) -> Checkpoint:
         """Return the coordinator's."""

@@ -206,6 +206,7 @@ def _add_firm(
         ledger_digest=member.ledger_digest,
         # Earlier releases also set the column at enrolment.
         is_ledger_restored=member.is_ledger_restored and state.recovered_identifier > 0,
+        recovery_identifier=state.recovered_identifier,
         latest_receipt=None if member.round_id is None else _create_receipt(member).sign(transaction.private_key),
     )
 
