@@ -329,7 +329,8 @@ def test_web_socket_refuses_routed_groups_restrictions_and_labels(
         ):
             types = []
             for fields in events:
-                await socket.send_json({"type": "response.create", "model": group, "input": MARKER, **fields})
+                event = fields if "response" in fields else {"model": group, "input": MARKER, **fields}
+                await socket.send_json({"type": "response.create", **event})
                 while (reply := await socket.receive_json(timeout=60))["type"] not in ("response.completed", "error"):
                     pass
                 types.append(reply["type"])
