@@ -17,7 +17,7 @@ from fedrouter.integrations.conversation_index import compute_owner
 from fedrouter.integrations.decision_group import embed_texts
 from fedrouter.integrations.messages import DecisionReport
 from fedrouter.integrations.model_choice import is_model_granted
-from fedrouter.integrations.rules.answers import Answer
+from fedrouter.integrations.rules.answers import MAX_MARKUP_FACTOR, Answer
 from fedrouter.integrations.rules.apis import RESPONSES_API, Api
 from fedrouter.integrations.rules.capabilities import (
     get_refusal_scope,
@@ -278,7 +278,7 @@ class RoutedRequest(BudgetedChoice):
             self.records.append(record)
 
     def discard_answer(self, attempt: Attempt, answer: Answer) -> None:
-        """In place of `record_usage`, for an answer that has reached `output_limit`."""
+        """In place of `record_usage`, for an answer under `output_limit` that is not forwarded."""
         answer.usage.output_tokens = answer.usage.output_tokens or attempt.output_limit
         record = self._create_record(attempt.decision, answer, attempt.tariff).mark_unanswered()
         self._owner.usage.count_discarded_answer(record)
@@ -286,7 +286,7 @@ class RoutedRequest(BudgetedChoice):
 
     def allow_unlimited_repeat(self, attempt: Attempt) -> None:
         """The next attempt may go to the same endpoint, and waits until the budgets cover an answer of any length."""
-        self.may_impose_limit = _return_false
+        self.may_impose_limit, self._repeated_model = _return_false, attempt.decision.model
         self.allow_repeat(attempt)
 
     def end_token_count(self, attempt: Attempt, is_sent: bool) -> None:
@@ -366,8 +366,7 @@ class RoutedRequest(BudgetedChoice):
         if self._owner.usage.has_budget and not self.profile.max_output_tokens:
             limits, output_tokens = self._owner.output_limits, record.output_tokens // self.profile.answer_count
             limits.record_answer(self.caller.key, output_tokens)
-            # A provider may count a few tokens of markup beyond the limit.
-            if 0 < 1.1 * attempt.output_limit < output_tokens and not record.is_estimate:
+            if 0 < MAX_MARKUP_FACTOR * attempt.output_limit < output_tokens and not record.is_estimate:
                 limits.unbounded_models.add(record.model)
 
     async def _record_embedding(self, provider: str) -> None:

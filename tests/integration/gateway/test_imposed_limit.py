@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -9,12 +10,14 @@ import pytest
 
 from fedrouter.formats.usage import get_month
 from fedrouter.integrations.usage.report import create_report
-from tests.support.gateway import create_key_headers
+from tests.support.cluster import wait_until
+from tests.support.gateway import create_completion, create_key_headers
 from tests.support.mock_upstream import (
     DONE_EVENT,
     create_responses_answer,
     encode_chunk,
     encode_typed_event,
+    reply_with_answer,
     reply_with_events,
     reply_with_json,
 )
@@ -120,3 +123,38 @@ def test_call_with_a_side_effect_or_its_own_limit_gets_no_imposed_limit(send_bur
     for fields, expected_limit in (({"tools": [{"type": "mcp"}]}, None), ({"max_tokens": 100_000}, 100_000)):
         assert all(map(is_whole, send_burst(provider := Provider(2), 5, [12_000] * 8, **fields)))
         assert provider.limits == [expected_limit] * 8
+
+
+def test_truncated_hedge_leaves_the_stalled_call_open(start_gateway, upstream, services):
+    """Each hedge is a stream that ends with an error event under a limit, and hangs without one."""
+
+    async def reply_after_the_hedges(request, fields):
+        await asyncio.to_thread(end_event.wait, 120)
+        return await reply_with_answer()(request, fields)
+
+    async def reply_to_hedge(request, fields):
+        events = [encode_chunk("m", "truncated"), b'data: {"error": {"message": "cut"}}\n\n']
+        return await reply_with_events(*(events if "max_tokens" in fields else [threading.Event()]))(request, fields)
+
+    def read_model(_):
+        first_chunk, *_ = create_completion(gateway, stream=True)
+        return first_chunk.fedrouter["model"]
+
+    def has_repeat():
+        return any(entry["model"] == other_model and "max_tokens" not in entry for entry in list_requests())
+
+    def list_requests():
+        return [json.loads(body) for _, body in upstream.requests]
+
+    (model, other_model), end_event = services.models[:2], threading.Event()
+    settings = {"base_url": upstream.url, "input_price": 0, "output_price": OUTPUT_PRICE}
+    with start_gateway(dict.fromkeys((model, other_model), settings), monthly_budget=3) as gateway:
+        read_model(0)  # The gateway learns the endpoint's latency.
+        upstream.handlers = {model: reply_after_the_hedges, other_model: reply_to_hedge}
+        with ThreadPoolExecutor(3) as executor:
+            models = executor.map(read_model, range(3))
+            try:
+                wait_until(has_repeat)
+            finally:
+                end_event.set()
+            assert list(models) == [model] * 3

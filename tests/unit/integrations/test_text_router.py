@@ -296,6 +296,24 @@ def test_model_that_has_exceeded_an_imposed_limit_gets_no_other(open_text_router
     assert spend_beyond_limits(text_router) <= 0.101
 
 
+def test_repeat_of_a_truncated_answer_keeps_its_model_whose_circuit_is_open(open_text_router):
+    routing, attempt = start_turn(text_router := open_text_router(1), MESSAGES)
+    text_router.circuits.record_failure(PROVIDER_SCOPE, attempt.decision.model, time.monotonic(), 600)
+    routing.allow_unlimited_repeat(attempt)
+    assert asyncio.run(routing.start_attempt(MESSAGES)).decision.model == attempt.decision.model
+
+
+@pytest.mark.parametrize(
+    ("output_tokens", "expected_results"),
+    [(None, [False, True]), (900, [False, False]), (1027, [True, True]), (2048, [False, True])],
+)
+def test_tool_call_may_be_truncated_unless_its_count_is_below_the_limit(output_tokens, expected_results):
+    answers = [Answer(CHAT_API, has_tool_call=has_tool_call) for has_tool_call in (False, True)]
+    for answer in answers:
+        answer.usage.output_tokens = output_tokens
+    assert [answer.has_reached_limit(1024) for answer in answers] == expected_results
+
+
 def test_call_of_a_cheap_model_gets_no_limit_for_the_bound_of_an_expensive_one(open_text_router):
     models = {name: ModelSettings(input_price=price, output_price=price) for name, price in (("a", 10), ("b", 0.1))}
     text_router = open_text_router(1)

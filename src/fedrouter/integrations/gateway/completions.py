@@ -302,13 +302,18 @@ class CompletionService:
             try:
                 await self._read_missing_count(call)
             finally:
-                self._finish_answer(call, Outcome.CANCELLED)
+                self._discard_answer(call)
             raise
-        if not call.upstream.answer.has_reached_limit(call.attempt.output_limit):
+        # A server can end a truncated tool call with an error event.
+        is_failed = call.upstream.ending is EventKind.ERROR
+        if not (is_failed or call.upstream.answer.has_reached_limit(call.attempt.output_limit)):
             return call
+        self._discard_answer(call)
+        return await self._find_answer(call.exchange, await self._start_unlimited_repeat(call, is_billed=True))
+
+    def _discard_answer(self, call: _Call) -> None:
         call.exchange.routing.discard_answer(call.attempt, call.upstream.answer)
         self._close_call(call, Outcome.CANCELLED)
-        return await self._find_answer(call.exchange, await self._start_unlimited_repeat(call, is_billed=True))
 
     async def _start_unlimited_repeat(self, call: _Call, is_billed: bool) -> Attempt | None:
         """Without an attempt, the cause becomes the request's last failure."""
@@ -368,6 +373,8 @@ class CompletionService:
     async def _hedge_call(self, stalled_call: _Call) -> _Call | None:
         exchange = stalled_call.exchange
         call = await self._find_answer(exchange, await self._start_fallback(exchange, stalled_call))
+        if call is not None and call.attempt.output_limit:  # A truncated answer must not end the stalled call.
+            call = await self._replace_truncated_answer(call)
         if call is not None:
             stalled_call.upstream.close()
         return call

@@ -9,6 +9,8 @@ from fedrouter.integrations.rules.apis import CHAT_API, COMPLETIONS_API, MESSAGE
 from fedrouter.integrations.rules.reported_usage import ReportedUsage, get_objects
 
 DONE_DATA = b"[DONE]"
+# A provider may count a few tokens of markup beyond an output limit.
+MAX_MARKUP_FACTOR = 1.1
 
 # The provider runs these tools itself.
 SERVER_TOOL_CALL_TYPES = ("server_tool_use", "mcp_tool_use")
@@ -123,8 +125,14 @@ class Answer(msgspec.Struct, eq=False):
         return self._has_filter_stop and not self._has_output()
 
     def has_reached_limit(self, output_limit: int) -> bool:
-        """Some servers state the `finish_reason` "tool_calls" for a truncated tool call."""
-        return self.has_length_stop or self.usage.output_tokens == output_limit
+        """Some servers state the `finish_reason` "tool_calls" for a truncated tool call, so only a count clears one.
+
+        A count can include some markup, and is the sum of all choices.
+        """
+        token_count = self.usage.output_tokens
+        if self.has_length_stop or not token_count:
+            return self.has_length_stop or self.has_tool_call
+        return token_count >= output_limit and (self.has_tool_call or token_count <= MAX_MARKUP_FACTOR * output_limit)
 
     def get_output_size(self) -> int:
         """Return the characters of text, reasoning and tool arguments. A stream's last event may repeat them."""
