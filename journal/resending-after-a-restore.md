@@ -35,7 +35,7 @@ Measured with 300,000 records on one core of a busy AMD EPYC.
 | Reading only its ID in the follower | 0.35 µs, and one index lookup in the store |
 | An erasure | 0.34 µs |
 
-Each log keeps 30 days, or 1 GiB: 4.6 million calls, which is 4 hours at 300 a second on one node. A group of grades costs one write without a flush.
+Each log keeps 30 days, or 1 GiB: 4.6 million calls, which is 4 hours at 300 a second on one node. A group of grades costs one write and [one flush](bug-power-loss-takes-copies-of-grades.md).
 
 ## What is still lost
 

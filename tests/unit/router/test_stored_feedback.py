@@ -2,6 +2,7 @@
 
 import base64
 import dataclasses
+import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime
@@ -168,6 +169,19 @@ def test_restored_store_gets_back_a_grade_or_a_calibration_row(router, postgres_
     restore_store()
     feedback.send_missing_rows()
     assert (earlier_count, len(list(feedback.read_lines()))) == (2, 2)
+
+
+def test_copy_of_a_grade_is_durable_before_its_acknowledgment(router, monkeypatch):
+    """The follower, which also flushes the copies, has stopped."""
+    router.close()
+    directory, sizes_by_inode = router.settings.data_directory / "sent-grades.1", {}
+    feedback = StoredFeedback(router.settings)
+    monkeypatch.setattr(os, "fsync", lambda number: sizes_by_inode.update({(s := os.fstat(number)).st_ino: s.st_size}))
+    for query_id in "first", "second":
+        append_row(feedback, query_id)
+        (path,) = directory.iterdir()
+        assert sizes_by_inode.get(path.stat().st_ino) == path.stat().st_size > 0
+        assert directory.stat().st_ino in sizes_by_inode
 
 
 @pytest.mark.parametrize("is_redacted", [False, True])

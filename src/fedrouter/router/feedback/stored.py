@@ -101,6 +101,7 @@ class StoredFeedback:
                 self._marked_day_index = day_index
         if has_follower(self._data_directory):
             self._sent_log.append_lines(select_sent_lines)
+            self._sent_log.flush_lines()
         return errors
 
     def read_lines(self) -> Iterator[bytes]:

@@ -21,7 +21,7 @@ from fedrouter.errors import FedRouterError
 from fedrouter.firm_store import sent_logs
 from fedrouter.firm_store.core import FirmStore
 from fedrouter.firm_store.sent_logs import Position
-from fedrouter.formats.files import create_private_directory
+from fedrouter.formats.files import create_private_directory, sync_directory
 from fedrouter.router.state.locks import hold_lock, open_private_file
 from fedrouter.router.state.release_lock import STATE_FILE_NAME
 from fedrouter.router.state.retention_clock import get_retention_time
@@ -47,7 +47,7 @@ class SentFile(NamedTuple):
 
 
 class SentLog:
-    """One stream. It is thread-safe, and a forked child starts another. `send_missing_lines` flushes the files."""
+    """One stream. It is thread-safe, and a forked child starts another."""
 
     def __init__(self, directory: Path) -> None:
         self._directory = directory
@@ -75,6 +75,9 @@ class SentLog:
             self._unflushed_paths.discard(path)
             with contextlib.suppress(OSError), FileIO(path) as file:
                 flush_file(file)
+                if path != self._durable_path:
+                    sync_directory(self._directory)
+                    self._durable_path = path
 
     def skip_lines(self) -> None:
         """Leave a hole for lines that are not appended. The offset is beyond any part of a failed write."""
@@ -84,7 +87,7 @@ class SentLog:
     def _start_stream(self) -> None:
         self._process_id, self._mutex, self._stream_id = os.getpid(), threading.Lock(), secrets.token_hex(16)
         self._offset = self._file_offset = 0
-        self._rotation_time, self._unflushed_paths = 0.0, set[str]()
+        self._rotation_time, self._unflushed_paths, self._durable_path = 0.0, set[str](), ""
 
     def _get_path(self) -> str:
         return f"{self._directory}/{self._stream_id}-{self._file_offset}.jsonl"
