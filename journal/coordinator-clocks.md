@@ -61,7 +61,8 @@ sender's time.
 ## The uploads' clocks
 
 A review found that remainder. The store now keeps both times of each upload (`participants.sent_ms` and `received_ms`, revision 0006). A seal must not precede the rows of its uploads, so it is dated no
-earlier than the last arrival, corrected by the offset of more than half of the senders, and capped by the latest sender's time.
+earlier than the last arrival, corrected by the offset of more than half of the votes, and capped by the latest sender's time. Each sender has a vote, and so has
+each member with polling nodes, because [a sole uploader outvoted all other clocks](bug-fast-uploader-misdates-seal.md).
 
 | Option | Why not |
 |---|---|

@@ -191,6 +191,17 @@ def record_node_clocks(driver, *offsets_ms, member="x"):
     driver.run(nodes.record_polls, polls)
 
 
+@pytest.mark.parametrize(("firm_names", "expected_days"), [("x", 0), ("xyz", 2)])
+def test_senders_move_a_seal_only_if_they_outnumber_the_members_whose_nodes_disagree(driver, firm_names, expected_days):
+    driver.add_firms(**dict.fromkeys(firm_names, 100))
+    round_id = driver.open_round()
+    for name in firm_names:
+        driver.upload(name, round_id, sent_ms=driver.now_ms + 2 * DAY_MS)
+    record_node_clocks(driver, 0)
+    driver.seal_round()
+    assert (driver.get_round(round_id).sealed_ms - driver.now_ms) // DAY_MS == expected_days
+
+
 @pytest.mark.parametrize("has_polled_since", [False, True])
 def test_late_price_is_refused_after_a_round_that_was_sealed_with_a_slow_clock(driver, has_polled_since):
     driver.add_firms(x=100)
