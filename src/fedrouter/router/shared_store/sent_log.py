@@ -51,6 +51,7 @@ class SentLog:
 
     def __init__(self, directory: Path) -> None:
         self._directory = directory
+        self._durable_path = ""  # The last file whose directory entry was flushed.
         self._start_stream()
 
     def append_lines(self, create_lines: Callable[[], bytes]) -> None:
@@ -87,7 +88,7 @@ class SentLog:
     def _start_stream(self) -> None:
         self._process_id, self._mutex, self._stream_id = os.getpid(), threading.Lock(), secrets.token_hex(16)
         self._offset = self._file_offset = 0
-        self._rotation_time, self._unflushed_paths, self._durable_path = 0.0, set[str](), ""
+        self._rotation_time, self._unflushed_paths = 0.0, set[str]()
 
     def _get_path(self) -> str:
         return f"{self._directory}/{self._stream_id}-{self._file_offset}.jsonl"
