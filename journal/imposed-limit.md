@@ -39,3 +39,6 @@ that were spent, and that went to discarded answers. The long drafts would cost 
 - Any other refusal of a limited call leads to a repeat without the limit, because a model's own limit can be lower.
 
 **Cost.** The discarded answers above, and streams without increments while a budget is crowded. A worker forgets the recent lengths and its discarded answers when it stops.
+
+With budgets on 4,000 keys, a request took 785 and 705 µs of CPU time, against 804 and 702 without this design and the [later checks of a key](bug-waiting-request-keeps-old-grant.md)
+(`python -m benchmarks.gateway.features`, alternating runs on a machine with more busy processes than cores). The difference is within the noise.
