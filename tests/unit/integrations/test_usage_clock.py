@@ -4,15 +4,20 @@ import asyncio
 import contextlib
 import os
 import time
+from pathlib import Path
+from unittest import mock
 
 import pytest
 
 from fedrouter.firm_store import leases, usage
+from fedrouter.firm_store.core import StoreUnavailableError
 from fedrouter.formats.usage import Caller, get_month
 from fedrouter.integrations.usage import clock as clock_module
 from fedrouter.integrations.usage import recorder as recorder_module
+from fedrouter.integrations.usage.call_log import list_marker_paths
 from fedrouter.integrations.usage.clock import UsageClock
 from fedrouter.integrations.usage.recorder import BudgetExhaustedError, UsageRecorder
+from fedrouter.integrations.usage.writer import Writer
 from fedrouter.router.state.shared_state import LAST_CONTACT_MS
 from tests.support.cluster import wait_until
 from tests.support.usage import commit_records, create_record, stop_store, write_records
@@ -74,12 +79,29 @@ def test_new_node_with_a_wrong_clock_follows_the_store_without_a_coordinator(fir
 
 @pytest.mark.parametrize("name", ["wall", "coordinator"])
 @pytest.mark.parametrize("step_days", [-40, 40])
+@pytest.mark.parametrize("has_record", [False, True])
 @pytest.mark.parametrize("store_url", ["postgres"], indirect=True)
-def test_start_without_the_store_outvotes_one_wrong_clock(firm_store, tmp_path, steps, monkeypatch, name, step_days):
-    write_records(firm_store, tmp_path, [create_record("d-0", 2.0)])
+def test_start_without_the_store_outvotes_one_wrong_clock(
+    firm_store, tmp_path, steps, monkeypatch, name, step_days, has_record
+):
+    """The clock was as wrong in the earlier run, and dated its sent logs. Without a record, its worker was killed."""
+
+    def touch_by_wall_clock(path, *arguments):
+        touch(path, *arguments)
+        os.utime(path, (0, time.time()))
+
+    touch, steps[name] = Path.touch, step_days * DAY_SECONDS
+    monkeypatch.setattr(Path, "touch", touch_by_wall_clock)
+    writer = Writer(firm_store, tmp_path, "node", lambda: get_true_time() - 5)
+    with contextlib.closing(writer):
+        wait_until(lambda: writer.commit_now() or (writer.may_call and list_marker_paths(tmp_path)))
+        if has_record:
+            with writer.mutex:
+                writer.append_record(create_record("d-0", 2.0, time=int(get_true_time()) - 5))
+        else:
+            monkeypatch.setattr(writer, "_ship_entries", mock.Mock(side_effect=StoreUnavailableError("")))
     for path in tmp_path.glob("sent-usage.*/*"):
-        os.utime(path, (0, get_true_time() - 60))
-    steps[name] = step_days * DAY_SECONDS
+        os.utime(path, (0, time.time()))
     monkeypatch.setattr(clock_module, "_INITIAL_OFFSET", clock_module._INITIAL_OFFSET + steps["wall"])
     with stop_store(firm_store):
         (clock := UsageClock(firm_store, tmp_path)).read_other_clocks()

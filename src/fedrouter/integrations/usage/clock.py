@@ -10,7 +10,7 @@ from fedrouter.firm_store import usage
 from fedrouter.firm_store.core import FirmStore
 from fedrouter.formats.usage import get_month
 from fedrouter.integrations.usage.call_log import list_marker_paths
-from fedrouter.router.shared_store.sent_log import USAGE_DIRECTORY_NAME, list_sent_files
+from fedrouter.router.shared_store.sent_usage import read_recent_record_time
 from fedrouter.router.state.shared_state import COORDINATOR_TIME_MS, LAST_CONTACT_MS, read_stored_word
 
 _TOLERANCE_SECONDS = 1.0
@@ -70,12 +70,14 @@ class UsageClock:
         self._reference_offset, self._has_store_time = offset, True
 
     def _read_record_time(self) -> int:
-        """A shared store may be down. A marker or a sent log has this machine's time of an earlier write to it."""
+        """A shared store may be down. Without a sent record, a writer's marker has the time of its registration."""
         if not self._store.is_shared:
             return self._store.run(usage.get_latest_record_time)
-        paths = [file.path for file in list_sent_files(self._data_directory / USAGE_DIRECTORY_NAME)]
+        with contextlib.suppress(OSError):
+            if record_time := read_recent_record_time(self._data_directory):
+                return record_time
         record_time = 0
-        for path in (*paths, *list_marker_paths(self._data_directory)):
+        for path in list_marker_paths(self._data_directory):
             with contextlib.suppress(OSError):
                 record_time = max(record_time, int(path.stat().st_mtime))
         return record_time

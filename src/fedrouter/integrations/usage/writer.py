@@ -6,6 +6,7 @@ import contextlib
 import itertools
 import logging
 import math
+import os
 import threading
 import time
 import uuid
@@ -222,7 +223,8 @@ class Writer:
         self.may_call = self._is_registered = True
         if self._store.is_shared:
             with contextlib.suppress(OSError):
-                get_marker_path(self._data_directory, self.writer_id).touch(0o600)
+                (path := get_marker_path(self._data_directory, self.writer_id)).touch(0o600)
+                os.utime(path, (now := self._get_time(), now))  # The next start compares its clock with this time.
 
     def _ship_entries(self) -> None:
         if not self._is_registered:

@@ -127,6 +127,17 @@ def has_missing_usage(store: FirmStore, data_directory: Path) -> bool:
     return any(_find_missing_ids(store, _decode_lines(lines)) for lines in pages)
 
 
+def read_recent_record_time(data_directory: Path) -> int:
+    """Return the latest time in the last page of the last written file that has a record there, or 0."""
+    paths = [file.path for file in list_sent_files(data_directory / USAGE_DIRECTORY_NAME)]
+    for path in sorted(paths, key=lambda path: path.stat().st_mtime, reverse=True):
+        with path.open("rb") as file:
+            file.seek(max(path.stat().st_size - PAGE_SIZE, 0))
+            if times := [record.time for batch in _decode_lines(file.readlines()) if batch for record in batch.records]:
+                return max(times)
+    return 0
+
+
 def redact_sent_usage(data_directory: Path, entry: ErasureEntry) -> int:
     """Remove the labels of `entry` in place, and return the number of records that had one."""
     erased_set, record_count = ErasedSet([entry]), 0
