@@ -16,6 +16,7 @@ from fedrouter.http.server.messages import HttpError
 from fedrouter.integrations.gateway.key_copy import KeyCopy
 from fedrouter.integrations.gateway.rate_limits import RateLimit, RateLimiter
 from fedrouter.integrations.rules.shared_map import BUCKET_SIZE, SharedMap
+from fedrouter.router.state.key_copies import COPY_SUFFIX, save_key_copy
 from tests.support.firm_store import save_store_backup
 
 FIXTURE_DIRECTORY = Path(__file__).parents[2] / "fixtures"
@@ -110,6 +111,23 @@ def test_worker_reads_only_changed_keys_in_bounded_pages_and_resumes_after_a_tim
         store.run_async.side_effect = store.run
         asyncio.run(copy.save_copies())
         assert {key.key_id: key for key in store.run(load_keys)[1]} == copy.keys and copy.keys[key_ids[7]].is_revoked
+
+
+@pytest.mark.replicated
+def test_restored_store_gets_back_a_revocation_that_only_the_follower_has_read(postgres_database_url, tmp_path):
+    async def run_steps():
+        await copy.read_floor_copy()
+        await copy.fetch_keys()
+        await copy.save_copies()
+
+    with FirmStore(postgres_database_url) as store:
+        store.run(save_keys, [generate_key({"user": "ann"})[0]])
+        copy, restore_store = KeyCopy(store, tmp_path, tmp_path / "floor"), save_store_backup(postgres_database_url)
+        asyncio.run(run_steps())
+        save_key_copy(tmp_path / f"floor{COPY_SUFFIX}", store.run(change_keys, [], ["ann"], {"is_revoked": True}))
+        restore_store()
+        asyncio.run(run_steps())
+        assert [key.is_revoked for key in store.run(load_keys)[1]] == [True]
 
 
 def test_copy_of_version_1_opens(tmp_path):

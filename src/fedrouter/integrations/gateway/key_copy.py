@@ -24,6 +24,8 @@ class KeyCopy:
         self._lost_keys: list[GatewayKey] = []
         self._has_news = False
         self._floor_signature: str | None = None
+        # The changes from that file, and those of them that were compared with the store.
+        self._floor_change_count = self._compared_change_count = 0
         self.keys: dict[str, GatewayKey] | None = None
         for path in self._paths:
             if (saved_keys := read_key_copy(path)) is not None:
@@ -32,13 +34,15 @@ class KeyCopy:
             self._merge_lone_store(data_directory)
 
     async def fetch_keys(self) -> bool:
-        """Return whether the store had news, or raise FedRouterError. Call `save_copies` afterwards."""
-        old_state_id = self._stored_keys.state_id
+        """Return whether the keys may have changed, or raise FedRouterError. Call `save_copies` afterwards."""
+        old_state_id, change_count = self._stored_keys.state_id, self._floor_change_count
         self._stored_keys = await self._store.run_async(read_changed_keys, self._stored_keys)
         while self._stored_keys.state_id is None:
             self._stored_keys = await self._store.run_async(read_changed_keys, self._stored_keys)
-        if self._stored_keys.state_id == old_state_id:
+        # A restore can undo a change that only the follower has read.
+        if self._stored_keys.state_id == old_state_id and change_count == self._compared_change_count:
             return False
+        self._compared_change_count = change_count
         stored_keys = self._stored_keys.list_keys()
         keys, stored_by_id = self._merge_keys(stored_keys), {key.key_id: key for key in stored_keys}
         keys = self._merge_keys(revoke_lost_keys(keys.values(), stored_by_id))
@@ -58,6 +62,7 @@ class KeyCopy:
         old_keys = self.keys
         has_news = saved_keys is not None and self._merge_keys(saved_keys.values()) != old_keys
         self._has_news |= has_news
+        self._floor_change_count += has_news
         return has_news
 
     async def save_copies(self) -> None:
