@@ -204,7 +204,7 @@ class Caller:
         )
         values = {"path": path, "is_stream": is_stream, "options": options, "status": response.status_code}
         values |= {"start_time": start_time, "end_time": time.monotonic()}
-        values["long_prompt_size"] = len(turns[0]["content"]) * (len(turns) > 1)
+        values["long_prompt_size"] = len(msgspec.json.encode(turns)) * (len(turns) > 1)
         if previous:
             values["previous_model"] = previous.decision.model
             values["previous_age_seconds"] = start_time - previous.start_time
