@@ -10,4 +10,7 @@ that the harness allows. No process hung: rounds went on publishing, and the cli
 
 **Fix.** None. The limits of the test stay, so it needs a machine on which an upload takes well under 30 s. A node's start timed out at that load too. That did not repeat here, although the set-up took four minutes.
 
+**A review** (by a model) read the harness, and did not repeat the run. The limits are as stated, and five attempts of 30 s reach them, so the cause suffices. It is inferred for the first
+failure, and the test stays unsteady on a machine that slow.
+
 **Test.** `taskset -c 0-3 python -m tests.faults.campaign --directory /tmp/campaign --requests-per-second 200 --seed 2 --faults 6 --short-rounds`, beside twelve busy loops on those cores, each in its own session.

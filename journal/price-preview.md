@@ -47,3 +47,6 @@ command by mistake. The first needs a table at the new price at once, and the se
 | **Print the effect, and keep the change reversible (chosen)** | A price with the same `--since` replaces the wrong one |
 
 The safe side is `test_price_that_is_mistyped_by_a_small_factor_applies_until_its_correction`.
+
+A review (by a model) agrees: when the command arrives, nothing but the operator's own input tells of the new price. On real processes, a halved price was corrected
+at the time that `admin history` shows. The expected cost was then 1.00 times the true one, and 1.01 if a round had published in between.
