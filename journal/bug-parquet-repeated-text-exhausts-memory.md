@@ -6,7 +6,7 @@
 
 **Cause.** The batch size came from the column chunk's size, which counts a repeated text once, and from the first 128 rows.
 
-**Fix.** The reader also takes the longest entry of the chunk's dictionary page, and limits a batch to 32 MiB even if every row repeats it. That upload now takes 1,582 MiB. A limit of 128 MiB left 2,901. A log with one text of over 8 KB among its first ones gets smaller batches.
+**Fix.** The reader also takes the longest entry of the chunk's dictionary page, and limits a batch to 32 MiB even if every row repeats it. That upload now takes 1,582 MiB. A limit of 128 MiB left 2,901. The small batches of a log with one long text [are joined again](bug-one-long-text-slows-parquet.md).
 
 **What remains.** After version 20, PyArrow reads a column of Parquet's JSON type without its dictionary. `arrow_extensions_enabled=False` passed the test, but PyArrow 20 lacks that option, and 21 cannot measure a batch of string views.
 `test_long_text_that_repeats_in_a_json_column_is_read_in_bounded_batches` is a strict `xfail`.

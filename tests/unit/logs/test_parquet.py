@@ -191,7 +191,7 @@ def read_repeated_texts(directory, monkeypatch, create_column):
     ],
 )
 def test_long_text_that_repeats_after_the_first_rows_is_read_in_bounded_batches(tmp_path, monkeypatch, create_column):
-    assert read_repeated_texts(tmp_path, monkeypatch, create_column) == [10] * 40
+    assert read_repeated_texts(tmp_path, monkeypatch, create_column) == [200] + [10] * 20
 
 
 @pytest.mark.xfail(
@@ -201,7 +201,18 @@ def test_long_text_that_repeats_after_the_first_rows_is_read_in_bounded_batches(
     reason="PyArrow reads no dictionary of an extension type",
 )
 def test_long_text_that_repeats_in_a_json_column_is_read_in_bounded_batches(tmp_path, monkeypatch):
-    assert read_repeated_texts(tmp_path, monkeypatch, lambda texts: pa.array(texts, pa.json_())) == [10] * 40
+    assert read_repeated_texts(tmp_path, monkeypatch, lambda texts: pa.array(texts, pa.json_())) == [200] + [10] * 20
+
+
+@pytest.mark.parametrize("create_column", [pa.array, lambda texts: pa.array(texts).dictionary_encode()])
+def test_long_text_that_occurs_once_leaves_the_batches_large(tmp_path, monkeypatch, create_column):
+    monkeypatch.setattr(parquet_reader, "BATCH_BYTE_COUNT", 8 << 20)
+    texts = [f"short {index}" for index in range(10_000)]
+    texts[500] = "x" * 200_000
+    pq.write_table(pa.table({"query": create_column(texts)}), path := tmp_path / "log.parquet")
+    (segment,), request = list_segments([path]), FieldRequest({"query": ["query"]}, ["query"])
+    columns = [read_batch().get_cells("query") for read_batch in parquet_reader.read_parquet(segment, request, "")]
+    assert [text for column in columns for text in column.to_pylist()] == texts and len(columns) <= 4
 
 
 def test_nested_decimals_and_times_are_read_like_columns(tmp_path):

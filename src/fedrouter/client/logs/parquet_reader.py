@@ -1,7 +1,7 @@
 """Reads a Parquet file in batches of bounded size."""
 
 import itertools
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -51,7 +51,7 @@ def read_parquet(segment: FileSegment, request: FieldRequest, _encoding: str) ->
     decoded_size = sum(max(chunk.total_uncompressed_size, 4 * chunk.num_values) for chunk in chunks)
     max_row_count = request.max_row_count if "query" in locations else _MAX_BATCH_ROW_COUNT
     batch_size = min(max(BATCH_BYTE_COUNT * group.num_rows // max(decoded_size, 1), 1), max_row_count)
-    row_count = 0
+    row_count, read_size = 0, batch_size
     with _open_file(path, metadata) as file:
         if "query" in locations:
             # The size of a column chunk counts each repeated text once.
@@ -59,10 +59,13 @@ def read_parquet(segment: FileSegment, request: FieldRequest, _encoding: str) ->
                 file.iter_batches(min(batch_size, _SAMPLE_ROW_COUNT), [group_index], names, use_threads=False), 1
             ):
                 batch_size = min(batch_size, max(BATCH_BYTE_COUNT * sample.num_rows // max(sample.nbytes, 1), 1))
-            batch_size = _limit_repeated_texts(segment, chunks, batch_size)
+            read_size = _limit_repeated_texts(segment, chunks, batch_size)
             # `list_ledger_rows` then cuts a row group at the same rows for any `request.max_row_count`.
-            batch_size -= batch_size % min(batch_size, MAX_TEXT_BATCH_ROW_COUNT)
-        for batch in file.iter_batches(batch_size, [group_index], names, use_threads=False):
+            read_size -= read_size % min(read_size, MAX_TEXT_BATCH_ROW_COUNT)
+        batches = file.iter_batches(read_size, [group_index], names, use_threads=False)
+        if 2 * read_size <= (batch_size := min(batch_size, MAX_TEXT_BATCH_ROW_COUNT)):
+            batches = _merge_batches(batches, batch_size)
+        for batch in batches:
             if row_count < size:
                 yield partial(create_batch, row_count, batch[: size - row_count])
             row_count += batch.num_rows
@@ -87,6 +90,24 @@ def _limit_repeated_texts(segment: FileSegment, chunks: Sequence[Any], batch_siz
         batches = file.iter_batches(_SAMPLE_ROW_COUNT, [segment.row_group_index], paths, use_threads=False)
         size = sum(_measure_longest_entry(column) for batch in itertools.islice(batches, 1) for column in batch.columns)
     return min(batch_size, max(_MAX_BATCH_BYTE_COUNT // max(size, 1), 1))
+
+
+def _merge_batches(batches: Iterable[pa.RecordBatch], max_row_count: int) -> Iterator[pa.RecordBatch]:
+    """Join consecutive batches up to _MAX_BATCH_BYTE_COUNT, because most long texts do not repeat."""
+    parts, row_count, byte_count = list[pa.RecordBatch](), 0, 0
+    for batch in batches:
+        # `nbytes` counts each entry of a dictionary once.
+        columns = [
+            array.dictionary_decode() if pa.types.is_dictionary(array.type) else array for array in batch.columns
+        ]
+        batch = pa.record_batch(columns, batch.column_names)
+        row_count, byte_count = row_count + batch.num_rows, byte_count + (size := batch.nbytes)
+        if parts and (row_count > max_row_count or byte_count > _MAX_BATCH_BYTE_COUNT):
+            yield pa.concat_batches(parts)
+            parts, row_count, byte_count = [], batch.num_rows, size
+        parts.append(batch)
+    if parts:
+        yield pa.concat_batches(parts)
 
 
 def _measure_longest_entry(array: Any) -> int:
