@@ -399,6 +399,9 @@ def test_lost_answer_does_not_release_other_rows_of_the_same_number(firm):
     create_rows(300, 2, models=MODELS).write_parquet(firm.directory / "logs/1.parquet")
     with pytest.raises(InvalidLogError, match="300 evaluations are held"):
         firm.upload_file(None, "backup", settings=settings)
+    # The backup now has a hold with the ID and the size of the answered one.
+    with pytest.raises(InvalidLogError, match="300 evaluations are held"):
+        upload_log(firm.directory / "logs", firm.credentials, firm.directory / "backup", settings=settings)
 
 
 def test_backup_that_gets_the_same_answer_again_catches_up(firm):

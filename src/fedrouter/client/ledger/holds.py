@@ -129,7 +129,9 @@ def resolve_hold(ledger: Ledger, hold_id: int, resolution: HoldResolution) -> Ho
             ledger.queries.values["is_anonymous"][np.isin(clusters, clusters[evaluations["query"][indices]])] = False
     # Two copies of a ledger that get one answer stay the same ledger.
     key = header.text_key, [release.ledger_digest for release in header.releases[-1:]], hold_id, resolution
-    header.append_release("resolution", ledger_digest=compute_digest(msgspec.json.encode([key, len(indices)])))
+    # The values tell this hold from another copy's. A hosted embedder need not repeat the signatures.
+    values = [evaluations[name][indices].tobytes() for name in ("logged_quality", "logged_cost")]
+    header.append_release("resolution", ledger_digest=compute_digest(b"".join([msgspec.json.encode(key), *values])))
     return hold
 
 
