@@ -29,7 +29,7 @@ from tests.integration.test_ledger_replay import Firm
 from tests.support.client_logs import create_rows, get_topic_centers
 from tests.support.cluster import FEDROUTER_COMMAND, run_command
 from tests.support.coordinator import MODELS, run_coordinator
-from tests.support.firm_store import stop_database
+from tests.support.firm_store import save_store_backup, stop_database
 
 pytestmark = pytest.mark.replicated
 
@@ -207,6 +207,42 @@ def test_ledger_that_the_coordinator_has_recorded_prevails_after_a_restore_of_th
     for state_name in ("state", "other"):
         firm.upload_file(None, state_name)
         assert_erased(firm, state_name)
+
+
+def lose_answer_in_a_restore(firm):
+    """The restored store has the hold of 300 rows, but only `state` has the answer."""
+    firm.upload_file(1, settings=ReleaseSettings(append_only=False))
+    restore_store = save_store_backup(firm.store_url)
+    options = "--state-directory", firm.directory / "state", "--store-url", firm.store_url
+    run_command("client", "holds", "resolve", 1, "--rewritten", *options)
+    restore_store()
+
+
+def count_uploaded_evaluations(firm, state_name):
+    firm.upload_file(None, state_name)
+    return Summary.from_bytes(firm.read_uploads(state_name)[-1]).counts.sum()
+
+
+def test_rewritten_answer_outlasts_a_restore_and_an_erasure_on_another_machine(firm):
+    lose_answer_in_a_restore(firm)
+    erase_rows(firm.directory / "other", {"client": ["nobody"]}, firm.credentials, store_url=firm.store_url)
+    assert 250 < count_uploaded_evaluations(firm, "state") <= 300
+
+
+def test_rewritten_answer_in_a_restored_store_outlasts_the_ledger_that_replaces_it(firm):
+    firm.upload_file(1, settings=ReleaseSettings(append_only=False))
+    restore_store = save_store_backup(firm.store_url)
+    erase_rows(firm.directory / "state", {"client": ["nobody"]}, firm.credentials, store_url=firm.store_url)
+    restore_store()
+    options = "--state-directory", firm.directory / "other", "--store-url", firm.store_url
+    run_command("client", "holds", "resolve", 1, "--rewritten", *options)
+    assert 250 < count_uploaded_evaluations(firm, "state") <= 300
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the coordinator learns of an answer only with an upload")
+def test_rewritten_answer_outlasts_a_restore_and_an_upload_of_another_machine(firm):
+    lose_answer_in_a_restore(firm)
+    assert count_uploaded_evaluations(firm, "other") <= 300
 
 
 def test_fork_is_refused_after_the_store_has_dropped_the_upload_with_its_sequence_number(firm, monkeypatch):

@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING
 import xxhash
 
 from fedrouter.client.ledger.checkpoint import CHECKPOINT_FILE_NAME, load_checkpoint
+from fedrouter.client.ledger.holds import resolve_hold
 from fedrouter.client.ledger.state import LedgerHeader
 from fedrouter.errors import LedgerError
 from fedrouter.firm_store import ledger as stored
@@ -45,13 +46,13 @@ class LedgerCopy:
         content, revision = store.read_intact_manifest(), self._listing.revision
         if revision and not (content and _get_revision(content) == revision):
             stored_content = self._firm_store.run(stored.load_manifest, revision)
-            if content and self._is_ahead(
-                *(store.decode_manifest(entry).header for entry in (content, stored_content))
-            ):
+            headers = [store.decode_manifest(entry).header for entry in (content, stored_content) if entry]
+            if content and self._is_ahead(*headers):
                 self._send_own_ledger(content)
             else:
                 self._fetch_files(content := stored_content)
                 store.commit_manifest(content)
+            self._repeat_answers(headers)
         elif content and not revision:
             self._send_own_ledger(content)
         entries = self._firm_store.run(load_erasures)
@@ -59,6 +60,16 @@ class LedgerCopy:
             store.erasure_log.append_entries(entries)
         else:
             store.first_erasures = entries
+
+    def _repeat_answers(self, headers: list[LedgerHeader]) -> None:
+        """Repeat each `rewritten` answer that the replaced ledger had, because a declaration would release its rows."""
+        holds = (hold for header in headers for hold in header.holds)
+        keys = {(hold.hold_id, hold.time_ms) for hold in holds if hold.resolution == "rewritten"}
+        pending_holds = (hold for hold in self._store.load_header().holds if hold.resolution is None)
+        if hold_ids := [hold.hold_id for hold in pending_holds if (hold.hold_id, hold.time_ms) in keys]:
+            with self._store.update_ledger() as ledger:
+                for hold_id in hold_ids:
+                    resolve_hold(ledger, hold_id, "rewritten")
 
     def save_manifest(self, content: bytes) -> None:
         """Send the blocks and receipts that the store lacks, then compare and set its manifest."""
