@@ -7,7 +7,9 @@ import numpy as np
 import pytest
 
 from fedrouter import summarize_log
+from fedrouter.client.erasure.erase import erase_rows
 from fedrouter.client.identity.row_identifier import find_text_queries
+from fedrouter.client.ledger.state import WithholdReason
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.client.vocabulary.word_digests import compute_word_digests
@@ -54,3 +56,20 @@ def test_each_group_and_cell_has_its_floor_of_different_questions(tmp_path, seed
         counts = [len({*map(question_by_query.get, members[sums == index])}) for index in np.unique(sums[sums >= 0])]
         assert min(counts) >= floor
     assert summary.counts.sum() > len(evaluations) / 2
+
+
+def test_ledger_keeps_no_digest_of_an_erased_query(tmp_path):
+    """The erased client has rows in a sum, rows that no pass had read, and later ones."""
+    generator, state = random.Random(0), tmp_path / "state"
+    rows = [
+        {"query": text, "model": "a", "quality": generator.random(), "cost": 0.01, "client": f"client-{index % 30}"}
+        for index, text in enumerate(create_legal_questions(900, generator))
+    ]
+    options = {"firm_id": "f", "models": ["a"], "embedder": "default", "settings": ReleaseSettings(append_only=True)}
+    summarize_log(write_json_lines(log := tmp_path / "log.jsonl", rows[:600]), state_directory=state, **options)
+    write_json_lines(log, rows[:750])
+    erase_rows(state, {"client": ["client-0"]})
+    summarize_log(write_json_lines(log, rows), state_directory=state, **options)
+    queries = LedgerStore(state).load_ledger().queries.values
+    is_erased = queries["withhold_reasons"] & WithholdReason.ERASED.value > 0
+    assert is_erased.sum() >= 30 and np.array_equal(queries["word_digest"] == 0, is_erased)

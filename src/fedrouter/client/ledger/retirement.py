@@ -152,6 +152,8 @@ def withdraw_queries(ledger: Ledger, query_indices: Array, reason: WithholdReaso
         records = ledger.text_digests.values
         record_erased_digests(ledger, records["hash"][np.isin(records["query"], query_indices)])
         query_indices = add_erased_copies(ledger, query_indices)
+        # It would confirm a guess of the words, and only a member of a new sum needs it.
+        ledger.queries.values["word_digest"][query_indices] = 0
     ledger.withhold_queries(query_indices, reason)
     erase_frozen_sums(ledger, query_indices)
 
