@@ -18,6 +18,10 @@ Higher earlier dollars change nothing, because a new discount on the models in u
 
 **Open.** With one model in use, or with dollars alone, the step still passes for new prices of the models in use. The fix needs the first counted row as the time of the step, and two models that show it.
 
-**Cost.** A firm whose discounts on the models in use ended when it began to log tokens expects too much for the others. Audit logs get format version 8, so that version 7 replays as it was, and prepared tables version 13. Applying a blend takes one more pass over its rows.
+**Regression.** An independent tester ended a discount of 30% on the two models in use when the log gained token counts. A node then expected 1.14 and 1.22 times the bills of the other two, and a blend with longer prompts up to 1.53.
+Shorter prompts lower the other models' dollars too, and an ended discount does not. So the shorter prompts now count only if they bring the median other model's bills nearer to its list price.
+Both cases are now within 3%, as is an unentered rise by half, which gave up to 1.60. Thirteen other histories of 12 blends each are unchanged.
 
-**Tests.** `test_longer_prompts_raise_the_costs_of_models_that_the_firm_no_longer_uses`, whose case of dollars is expected to fail, `test_later_discount_on_the_models_in_use_does_not_lower_the_costs_of_the_others` and `test_replay_prices_shorter_earlier_prompts_by_the_rules_of_its_audit_log`.
+**Cost.** A firm that pays well over the list prices, and whose prompts have grown only a little, keeps the earlier costs. Audit logs get format version 8, so that version 7 replays as it was, and prepared tables version 13. Applying a blend takes one more pass over its rows.
+
+**Tests.** `test_longer_prompts_raise_the_costs_of_models_that_the_firm_no_longer_uses`, whose case of dollars is expected to fail, `test_later_discount_on_the_models_in_use_does_not_lower_the_costs_of_the_others`, `test_ended_discount_on_the_models_in_use_does_not_raise_the_costs_of_the_others` and `test_replay_prices_shorter_earlier_prompts_by_the_rules_of_its_audit_log`.

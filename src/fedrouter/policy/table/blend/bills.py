@@ -184,7 +184,22 @@ def follow_earlier_prompts(usage: Usage, priced: PricedRows, cached_shares: Floa
         reversed_usage, priced, cached_shares, np.zeros((len(priced.group_models), 3))
     )
     # Higher dollars may precede a new discount on the compared models alone.
-    return usage._replace(table_counts=shortened.table_counts) if factor < 1 else usage
+    if factor >= 1:
+        return usage
+    shortened = usage._replace(table_counts=shortened.table_counts)
+    # Shorter prompts lower the other models' dollars too, whereas a discount that has ended does not.
+    is_other = ~np.isin(usage.models[priced.rows], usage.models[usage.counts[0] > 0])
+    errors = [_measure_bill_error(entry, priced, cached_shares, is_other) for entry in (usage, shortened)]
+    return usage if errors[0] < errors[1] else shortened
+
+
+def _measure_bill_error(usage: Usage, priced: PricedRows, cached_shares: Floats, is_used: Array) -> float:
+    """Return the size of the median model's log ratio of bills to list prices in the `is_used` rows of `priced`."""
+    if not len(rows := priced.rows[is_used]):
+        return 0.0
+    costs = sum_in_order(usage.compute_amounts(cached_shares)[rows] * priced.prices[is_used])
+    labels = np.unique(usage.models[rows], return_inverse=True)[1]
+    return abs(float(np.median(compute_log(np.bincount(labels, usage.bills[rows]) / np.bincount(labels, costs)))))
 
 
 def sum_counts(usage: Usage, group_models: Array) -> Observations:
