@@ -470,3 +470,27 @@ def test_small_logs_whose_centroids_mostly_mix_topics_report_a_loss_and_no_false
     loop.route_period(90)
     loop.publish_table()
     assert loop.list_changes() == [("first", "quality")]
+
+
+@pytest.mark.parametrize(
+    ("firm_count", "row_count"),
+    [
+        (24, 100),
+        pytest.param(6, 50, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="too few centroids")),
+    ],
+)
+def test_sequential_table_keeps_its_topics_when_the_centroids_of_small_logs_mix_them(
+    monkeypatch, firm_count, row_count
+):
+    """The logs keep two periods of 24 topics, and nothing changes."""
+    monkeypatch.setattr("tests.support.closed_loop.TOPIC_COUNT", 25)
+    monkeypatch.setattr("tests.support.closed_loop.FIRM_COUNT", firm_count)
+    loop = ClosedLoop(expired_round_count=0, quality=0.35 + 0.5 * np.eye(4)[np.arange(25) % 3])
+    loop.route_period(row_count)
+    loop.publish_table()
+    for _ in range(2):
+        loop.route_period(row_count)
+        loop.logs = [log[log.table_version >= loop.table.version - 10] for log in loop.logs]
+        loop.publish_table()
+    assert loop.table.header.is_sequential
+    assert loop.measure_regret() < MAX_REGRET

@@ -127,6 +127,18 @@ def find_new_topics(
     return np.asarray(products < min_share * (offsets**2).sum(axis=1)[regions])
 
 
+def find_topic_mixtures(arrays: TableArrays, points: Array, regions: Array) -> Array:
+    """Return which `points` the centers of their `regions` project on, as on a mean of several topics.
+
+    Such a mean is short, so `find_new_topics` takes it for a new topic. See journal/bug-mixtures-displace-topics.md.
+    """
+    centers = arrays.region_centers.astype(np.float32)
+    origin = centers.mean(axis=0)
+    offsets = points - origin
+    products = ((centers[regions] - origin) * offsets).sum(axis=1)
+    return np.asarray(products >= _MIN_PROJECTION_SHARE * (offsets**2).sum(axis=1))
+
+
 def _group_regions(table: TableData) -> Topics:
     arrays = table.arrays
     centers, weights = arrays.region_centers.astype(np.float32), arrays.region_weights + 1e-9

@@ -18,7 +18,12 @@ from fedrouter.policy.builder.incremental.joining import (
     join_tables,
     share_features,
 )
-from fedrouter.policy.builder.incremental.residuals import TableResiduals, find_new_topics, find_regions
+from fedrouter.policy.builder.incremental.residuals import (
+    TableResiduals,
+    find_new_topics,
+    find_regions,
+    find_topic_mixtures,
+)
 from fedrouter.policy.builder.regions import Metric
 from fedrouter.policy.table.reference import apply_quality_link
 
@@ -83,7 +88,9 @@ def add_new_estimates(
     arrays, fitted = share_features(arrays, fitted, is_adopted)
     centers = fitted.region_centers.astype(np.float32)
     regions = find_regions(arrays, centers)
-    is_added = find_new_topics(arrays, centers, regions) | ~is_kept[regions]
+    # A region for a mixture would take the next round's centroids from its topics' regions, which are then dropped.
+    is_added = find_new_topics(arrays, centers, regions) & ~find_topic_mixtures(arrays, centers, regions)
+    is_added |= ~is_kept[regions]
     is_added &= is_kept.sum() + is_added.cumsum() <= _MAX_REGION_COUNT
     joined = join_tables(fitted, arrays, is_added, is_kept, is_adopted, metric)
     copy_cooperative_rows(arrays, joined, ~is_adopted)
