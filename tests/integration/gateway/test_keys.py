@@ -219,6 +219,12 @@ def test_request_without_a_label_is_refused_or_takes_the_client_of_its_key(servi
         ).is_success
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="requires_client is off by default")
+def test_request_without_a_label_reaches_no_provider_that_a_client_excludes(services, gateway, upstream):
+    send_request(gateway, {"key": gateway.token}, model=services.models[0])
+    assert not upstream.requests
+
+
 def test_matter_without_its_client_is_refused_if_any_client_has_restrictions(gateway, upstream):
     for fields in ({"fedrouter": {"matter": "M-1"}}, {"headers": {"x-fedrouter-matter": "M-1"}}):
         assert send_request(gateway, {"key": gateway.token}, **fields).json()["error"]["code"] == "client_required"
