@@ -24,3 +24,12 @@ Expected over true cost, with 4,000 rows per firm and answers of 1,000 tokens. S
 **Cost.** The ten families log no tokens, so their tables are unchanged.
 
 **Test.** `test_input_tokens_tell_a_discount_of_all_sources_from_shorter_answers`, whose case of 0.8 is expected to fail.
+
+**What a review measured.** Two other histories have the same slope, and now get the higher price too. Twelve firms log `input_tokens` alone, and five have tried the model. Cells are its expected cost over the bill, in four worlds.
+
+| History | Before | After |
+|---|---|---|
+| Its price was cut by 40% before the first logs, and nobody entered that | 0.96 to 1.04 | 1.04 to 1.71, where the registered price is 1.67 |
+| Its answers have half the usual length, and an unstated cache halves the price of its prompts alone | 0.97 to 1.04, and 1.98 once | 1.04 to 1.98, which can exceed its list price |
+
+The model is then provisional. Without `output_tokens`, both equal a discount of all sources. Ordinary logs, and shorter answers to longer prompts, gave the same costs as before. So did a later cut, which is still reported.

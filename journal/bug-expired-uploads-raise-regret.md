@@ -18,3 +18,5 @@ It recovers most of the loss, and is not used. Each table would pass the absent 
 The coordinator gets no byte from the firm in either. It takes the second side, which the firm's next upload reverses. The operator chooses the time with `--retained-rounds`.
 
 **Tests.** `test_absent_firms_keep_their_best_model_after_their_uploads_have_expired` is an expected failure. `test_topic_leaves_with_its_summaries_and_returns_with_them` checks the side taken, on the same input.
+
+**Verdict.** A review (by a model) agrees that this is inherent: an offline firm sends nothing in either history, dropping its topic is the safe side, and its next upload reverses that. The known issue stays listed, because the operator's retention decides how soon it occurs.

@@ -20,3 +20,5 @@ With two further sources, those two understate the model in the first history, a
 Any number of required sources only moves the limit, and hides true models as the table shows.
 
 **Tests.** `test_three_false_firms_or_a_sole_source_cannot_promote_a_model` is an expected failure. `test_model_with_enough_sources_for_the_federation_size_gets_its_traffic` and `test_two_of_five_sources_that_report_ordinary_scores_do_not_hide_an_outstanding_model` check the first history.
+
+**Verdict.** A review (by a model) agrees that the uploads can be equal. The builder believes the higher score, which is not the safe side, and the table above shows a trade-off against regret. So the known issue stays.

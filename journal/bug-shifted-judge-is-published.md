@@ -26,3 +26,6 @@ The shift of 0.1 in larger rounds is not inherent.
 **Cost.** Two models that really change in one direction in one round are held from 0.04 on, if the second has 40% of the other grades.
 
 **Tests.** `test_routed_period` with 0.06, and the expected failure `test_round_is_held_if_a_shared_judge_shifts_all_models_in_few_grades`.
+
+**Verdict.** A review (by a model) agrees with the two histories for a round with one model's cells. The builder publishes that table, which is not the safe side, and larger rounds show the shift. So the known issue stays.
+In that review's own closed loops of 10 firms, this check and the earlier one held the same rounds.

@@ -19,6 +19,7 @@ It is never more than the source's own discount. Replacing those sums by their l
 
 Two of these seeds showed the second cause, so they are not held out for it. On the unused seeds 951 to 956, all ratios are 0.97 to 1.08, against 0.78 to 1.55.
 
-**Cost.** None measured. Federations whose logs all have tokens, or all lack them, are unchanged.
+**Cost.** Federations whose logs all have tokens, or all lack them, are unchanged. If most list prices were outdated before the first logs, the token logs now pass for discounted, and costs move toward the registered prices.
+A review measured that with 4 token logs among 12 firms, and true prices of 60% for three or all five models: costs were 1.04 to 1.76 times the bills, against 0.95 to 1.21. With one or two such models, they moved by at most 0.05.
 
 **Test.** `test_discount_of_token_logs_on_all_models_moves_no_cost_beside_dollar_logs`.

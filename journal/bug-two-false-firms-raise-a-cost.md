@@ -11,3 +11,5 @@ The results had said that two false firms never cause over 25%. That held in the
 [The guarantees](../docs/guarantees.md#what-scores-cannot-show) already list the case and the side taken. Believing the majority would underprice the model in the second history, so no fix was built. List prices settle it.
 
 **Test.** `test_two_of_six_sources_that_triple_their_costs_take_no_traffic_from_an_unlisted_model`, an expected failure.
+
+**Verdict.** A review (by a model) agrees that the uploads are equal, that the higher price is the safe side, and that list prices state the fact. The known issue stays listed, because the case exceeds the bound of 25% that release 0.4.0 stated.
