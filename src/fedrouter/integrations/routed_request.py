@@ -279,7 +279,8 @@ class RoutedRequest(BudgetedChoice):
 
     def discard_answer(self, attempt: Attempt, answer: Answer) -> None:
         """In place of `record_usage`, for an answer under `output_limit` that is not forwarded."""
-        answer.usage.output_tokens = answer.usage.output_tokens or attempt.output_limit
+        if answer.has_length_stop:  # Without its usage, any other answer counts at an estimate from its content.
+            answer.usage.output_tokens = answer.usage.output_tokens or attempt.output_limit
         record = self._create_record(attempt.decision, answer, attempt.tariff).mark_unanswered()
         self._owner.usage.count_discarded_answer(record)
         self._append_answer(attempt, record)

@@ -269,9 +269,17 @@ def test_discarded_answers_take_about_an_eighth_of_a_budget(open_text_router):
                 while True:
                     calls.append(start_turn(text_router, MESSAGES, may_impose_limit=True))
             for routing, attempt in (call for call in calls if not call[0].records):
-                routing.discard_answer(attempt, Answer(CHAT_API))
+                routing.discard_answer(attempt, Answer(CHAT_API, has_length_stop=True))
     assert first_call[1].output_limit == 0
     assert 0.0125 <= sum(routing.records[0].cost for routing, _ in calls) <= 0.0125 + 0.001774
+
+
+def test_discarded_answer_without_usage_or_a_length_stop_counts_by_its_content(open_text_router):
+    """It is a stream that its caller has cancelled, or a tool call that only a count could have cleared."""
+    (text_router := open_text_router(1)).usage.set_firm_budget(0.1)
+    _, (routing, attempt) = (start_turn(text_router, MESSAGES, may_impose_limit=True) for _ in range(2))
+    routing.discard_answer(attempt, Answer(CHAT_API, has_tool_call=True, other_output_size=120))
+    assert (attempt.output_limit, routing.records[0].output_tokens) == (1024, 30)
 
 
 def spend_beyond_limits(text_router):

@@ -114,10 +114,13 @@ def find_field_use(api: Api, fields: Mapping[str, Any], features: Iterable[str])
 
 
 def is_repeatable(fields: Mapping[str, Any]) -> bool:
-    """Return whether a discarded answer changes nothing at the provider, which stores conversations and runs tools."""
+    """Return whether a discarded answer changes nothing at the provider, which stores conversations and runs tools.
+
+    A stored `prompt` can have tools of its own.
+    """
     tools = _decode_value(fields.get("tools")) or []
     return (
-        fields.get("conversation") is None
+        all(_decode_value(fields.get(name)) is None for name in ("conversation", "prompt", "web_search_options"))
         and isinstance(tools, list)
         and all(isinstance(tool, dict) and tool.get("type") in ("function", "custom") for tool in tools)
     )
