@@ -11,6 +11,6 @@ its usage again, and not at all while the store is down. A site's power loss can
 **Fix.** A group of grades is flushed before its acknowledgment, as on a lone node, and so is a new file's directory entry. A flush in a thread of its own was rejected,
 because it would only shorten the window.
 
-**Cost.** One `fsync` for each group. On ext4 in a loop device of a busy machine, a sequential grade took 46 ms in one run, against 19 ms.
+**Cost.** One `fsync` for each group. On ext4 in a loop device of a busy machine, a sequential grade took 46 and 15 ms in two runs, against 19 ms in three before.
 
 **Test.** `test_copy_of_a_grade_is_durable_before_its_acknowledgment`.
