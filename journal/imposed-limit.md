@@ -38,6 +38,21 @@ that were spent, and that went to discarded answers. The long drafts would cost 
 - A chat call gets `max_tokens`. A server that ignored `max_completion_tokens` would exceed the budget unnoticed, whereas OpenAI's reasoning models refuse `max_tokens` and name the other field, which the endpoint then gets.
 - Any other refusal of a limited call leads to a repeat without the limit, because a model's own limit can be lower.
 
+## On real processes
+
+An independent tester sent 60 concurrent requests with a new key of 5 USD to one worker, at 10 USD a million tokens, once for each cell. A cell has
+the answered requests and the mock provider's bill. All other requests got 503.
+
+| Answers | Release 0.4.0 | Reserve 131,072 tokens | The chosen design |
+|---|---|---|---|
+| 500 tokens in 5 s | 60 for 0.30 USD | 36 for 0.18 USD | 60 for 0.30 USD |
+| 1,500 tokens in 15 s | 30 for 0.45 USD | 15 for 0.23 USD | 15 for 0.83 USD |
+| 12,000 tokens in 3 s | 52 for 6.24 USD | 32 for 3.84 USD | 29 for 4.09 USD |
+| The same, from a provider that ignores the limit | 47 for 5.64 USD | 32 for 3.84 USD | 60 for 7.20 USD |
+
+The refusals of 0.4.0 were `overloaded`, because all four bursts arrived at once. So the limit gains nothing in a new key's first burst of answers above
+1,024 tokens, and the last row is a known issue that the whole bound did not have.
+
 **Cost.** The discarded answers above, and streams without increments while a budget is crowded. A worker forgets the recent lengths and its discarded answers when it stops.
 
 With budgets on 4,000 keys, a request took 785 and 705 µs of CPU time, against 804 and 702 without this design and the [later checks of a key](bug-waiting-request-keeps-old-grant.md)

@@ -365,6 +365,13 @@ def test_call_with_a_file_runs_beside_others_under_a_budget_below_its_bound(open
     assert amounts[:2] == pytest.approx([0.134088, 0.5]) and 0.00404 <= amounts[2] < 0.011208
 
 
+def test_call_with_a_file_runs_beside_calls_with_their_own_limit(open_text_router):
+    (text_router := open_text_router(1)).usage.set_firm_budget(1)
+    messages, limit = [{"role": "user", "content": [{"type": "file"}]}], {"max_tokens": 8192}
+    amounts = [reserve_call(text_router, **fields) for fields in (limit, {"messages": messages}, limit)]
+    assert amounts == pytest.approx([0.011208, 0.5, 0.011208])
+
+
 def test_stored_turns_reserve_by_the_providers_count_of_their_attachments(open_text_router):
     def start_response(**fields):
         routing = RoutedRequest(text_router, RESPONSES_API, fields, RouteOptions())
