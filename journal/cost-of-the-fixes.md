@@ -62,3 +62,18 @@ nginx varied by 50% in the same runs, so no change shows in the gateway or the n
 
 Since [added rows wait for a declaration](append-only-logs.md), the testers' scripts with a growing log need a copy that states `append_only`. Without it, the script about a half-written CSV row
 reports its appended rows as withheld, and the one about a rejected round cannot set itself up.
+
+## After the last fixes
+
+The same method, with 12acd7d4, one warm-up and three runs each. Cells are the lowest and the highest run.
+
+| Benchmark | 0.4.0 | After |
+|---|---|---|
+| Gateway, 1 KB, requests a second | 1,729 to 2,234 | 1,735 to 2,223 |
+| Node, vectors a second | 33,000 to 43,400 | 29,500 to 49,800 |
+| Node, texts a second | 17,900 to 26,900 | 17,500 to 32,600 |
+| 300,000 rows, first upload, s | 13.0 to 16.6 | 5.5 to 8.0 |
+| The same, 1% new, s | 1.11 to 1.39 | 0.87 to 1.02 |
+| The same, unchanged, s | 0.22 to 0.27 | 0.23 to 0.31 |
+
+nginx varied by 35% in the same runs. The node's median was 14% lower for vectors and 18% lower for texts, but its ranges include those of 0.4.0, so these runs neither show nor exclude such a loss.
