@@ -20,6 +20,7 @@ from tests.faults.history import (
     ROUTE_OPTIONS,
     TEXT_INPUT_TOKENS,
     BlendChange,
+    Fault,
     LatestVersionRead,
     ModelBlock,
     TableRead,
@@ -29,8 +30,10 @@ from tests.faults.history import (
 from tests.faults.timeline import group_by, overlaps_fault, split_streams
 
 FULL_DISK_KINDS = ("full_disk", "full_disk_kill", "full_disk_kill_child")
-# After its disk has space again, a node takes the latest table within this time.
+# After its disk has space again, a node takes the latest table within this time of a reachable coordinator.
 _SYNC_SECONDS = 10
+# No read of the latest version for this long means that no coordinator could serve one.
+_OUTAGE_SECONDS = 2
 # The fields that a kind of reply does not state.
 _ABSENT_FIELDS_BY_REGION = {
     BATCH_REGION: ("region", "expected_quality", "expected_cost", "fallback_index"),
@@ -149,11 +152,26 @@ def _find_publication_bounds(history):
     return bounds
 
 
+def _list_full_disk_periods(history, node_name):
+    """Yield the start and end of each full disk, and when the node must have taken a table after it."""
+    faults = [fault for fault in history.get_events(Fault) if fault.target == node_name]
+    read_times = sorted(read.end_time for read in history.get_events(LatestVersionRead))
+    outages = [(start, end) for start, end in itertools.pairwise(read_times) if end - start > _OUTAGE_SECONDS]
+    outages += [(fault.start_time, fault.end_time) for fault in faults if fault.kind == "partition"]
+    for fault in (fault for fault in faults if fault.kind in FULL_DISK_KINDS):
+        reachable_time, deadline = fault.end_time, fault.end_time + _SYNC_SECONDS
+        for start_time, end_time in sorted(outages):
+            if start_time < deadline and end_time > reachable_time:
+                deadline, reachable_time = deadline + end_time - max(start_time, reachable_time), end_time
+        yield fault.start_time, fault.end_time, deadline
+
+
 def _list_retired_masks(history, tables, node_name, decisions):
     """Yield, for each later table that the node may have failed to take by then, the bits of the models it lacks."""
     if not len(decisions):
         return
     is_disk_full = overlaps_fault(history, node_name, decisions, FULL_DISK_KINDS, seconds_after=_SYNC_SECONDS)
+    periods = list(_list_full_disk_periods(history, node_name))
     publication_bounds = _find_publication_bounds(history)
     for version in set(decisions["table_version"].tolist()) & tables.keys():
         header, min_times = tables[version][0].header, {}
@@ -163,8 +181,12 @@ def _list_retired_masks(history, tables, node_name, decisions):
             min_times[key] = min(min_times.get(key, np.inf), publication_bounds[later.version])
         for (mask, is_new_embedder), min_time in min_times.items():
             is_affected = (decisions["table_version"] == version) & (decisions["end_time"] > min_time)
+            is_waiting = is_disk_full | is_new_embedder
+            for start_time, end_time, deadline in periods:
+                if min_time < end_time:
+                    is_waiting |= (decisions["end_time"] >= start_time) & (decisions["start_time"] <= deadline)
             if mask:
-                yield np.uint16(mask) * (is_affected & (is_disk_full | is_new_embedder))
+                yield np.uint16(mask) * (is_affected & is_waiting)
 
 
 def draw_explored_models(table, queries, options, input_tokens):

@@ -60,7 +60,7 @@ def retire_group_of_acknowledged_upload(history):
     history.add_upload(3, "large", 32, is_acknowledged=False, sizes=np.array([107, *[100] * 7]))
 
 
-def omit_retired_model(history, fault_kind, publication_time=25):
+def omit_retired_model(history, fault_kind, publication_time=25, decision_time=31):
     """Table 30 lacks the best model, and node-0 omits it from a decision of table 20 during a fault."""
     history.add_table(
         30,
@@ -71,13 +71,20 @@ def omit_retired_model(history, fault_kind, publication_time=25):
     )
     history.events.append(LatestVersionRead(version=20, **during(publication_time - 1)))
     history.add_fault("node-0", fault_kind)
-    history.add_decision_without_best_model(31)
+    history.add_decision_without_best_model(decision_time)
 
 
 def reuse_upload(history, upload, **changes):
     """Round 2 lists `upload` as reused."""
     reused_uploads = (ReusedUpload(upload.firm_id, upload.round_id, upload.digest),)
     history.change_event(history.reads[1], reused_uploads=reused_uploads, **changes)
+
+
+def omit_retired_model_late(history, outage_end_time, publication_time=25):
+    """The disk has space from time 32 on, and no coordinator answers from 33 until `outage_end_time`."""
+    omit_retired_model(history, "full_disk", publication_time, decision_time=50)
+    for time in (time for time in range(26, 60) if not 33 < time < outage_end_time):
+        history.events.append(LatestVersionRead(version=30 if time > publication_time else 20, **during(time)))
 
 
 def revoke_small_firm(history):
@@ -100,6 +107,7 @@ VALID_CHANGES = example_closed_loop.VALID_CHANGES | {
     "gateway reply": lambda h: h.add_decision("node-0", 20, 50, region=GATEWAY_REGION, fallback_index=255),
     "refusal of an old version": lambda h: refuse_after_new_table(h, ORDERED_CLIENT_PREFIX),
     "retirement on a full disk": lambda h: omit_retired_model(h, "full_disk"),
+    "retirement on a full disk before an outage": lambda h: omit_retired_model_late(h, outage_end_time=46),
     "record dropped on a full disk": lambda h: h.lose_audit_record("full_disk", "dropped", count=1),
     "complete client state": lambda h: h.add_client_state(h.uploads[:2]),
     "retired model": lambda h: h.add_table(30, 40, 20, cause="retire c", models=parse_model_pool(("a", "b", "d"))),
@@ -319,6 +327,9 @@ VIOLATIONS = example_closed_loop.VIOLATIONS | {
         lambda h: (h.block_best_model(), h.add_decision_without_best_model(61)),
         lambda h: h.add_decision_without_best_model(50),
         lambda h: omit_retired_model(h, "partition"),
+        lambda h: omit_retired_model_late(h, outage_end_time=34),
+        lambda h: omit_retired_model_late(h, outage_end_time=38),
+        lambda h: omit_retired_model_late(h, outage_end_time=55, publication_time=33.5),
         lambda h: omit_retired_model(h, "full_disk", publication_time=90),
         lambda h: (h.add_fault("node-0", "full_disk"), h.add_decision_without_best_model(31)),
         lambda h: (
