@@ -494,3 +494,26 @@ def test_sequential_table_keeps_its_topics_when_the_centroids_of_small_logs_mix_
         loop.publish_table()
     assert loop.table.header.is_sequential
     assert loop.measure_regret() < MAX_REGRET
+
+
+def test_sequential_table_adds_a_new_topic_that_lies_between_four_known_ones(monkeypatch):
+    """The last topic has a cosine of about 0.5 to four others, and another best model."""
+    centers, new_topic = get_topic_centers(TOPIC_COUNT, DIMENSION), TOPIC_COUNT - 1
+    centers[new_topic] = centers[:4].sum(axis=0) + 0.7 * centers[new_topic]
+    centers[new_topic] /= np.linalg.norm(centers[new_topic])
+    for module in ("closed_loop", "client_logs"):
+        monkeypatch.setattr(f"tests.support.{module}.get_topic_centers", lambda count, _: centers[:count])
+    quality = 0.35 + 0.5 * np.eye(4)[np.arange(TOPIC_COUNT) % 2]
+    quality[new_topic] = 0.3, 0.3, 0.9, 0
+    loop = ClosedLoop(expired_round_count=0, quality=quality)
+    for index in range(3):
+        loop.route_period(400)
+        for firm in range(len(loop.logs)) if index == 2 else ():
+            rows = loop._grade_rows(firm, loop._create_rows(100, [new_topic]))
+            loop.logs[firm] += rows.replace_columns(table_version=loop.table.version)
+        if index:
+            loop.logs = [log[log.table_version >= loop.table.version - 10] for log in loop.logs]
+        loop.publish_table()
+    assert loop.table.header.is_sequential
+    assert loop.measure_share("unused", [new_topic]) > 0.9
+    assert loop.measure_regret() < MAX_REGRET

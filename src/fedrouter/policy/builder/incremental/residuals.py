@@ -136,7 +136,10 @@ def find_topic_mixtures(arrays: TableArrays, points: Array, regions: Array) -> A
     origin = centers.mean(axis=0)
     offsets = points - origin
     products = ((centers[regions] - origin) * offsets).sum(axis=1)
-    return np.asarray(products >= _MIN_PROJECTION_SHARE * (offsets**2).sum(axis=1))
+    # Queries have unit length, so a mixture's squared norm is lower than its main topic's by at least their squared
+    # distance. That of a single topic between others is not lower. The limit is the midpoint.
+    is_short = (centers[regions] ** 2 - points**2).sum(axis=1) > ((centers[regions] - points) ** 2).sum(axis=1) / 2
+    return np.asarray(is_short & (products >= _MIN_PROJECTION_SHARE * (offsets**2).sum(axis=1)))
 
 
 def _group_regions(table: TableData) -> Topics:
