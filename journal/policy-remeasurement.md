@@ -24,6 +24,24 @@ Seed 304 was not used to choose any setting of the blend.
 The families equal those of 4dc92f69, so `nonlinear` and `confounded` are still 10% and 6% worse, from [the rule against templates](bug-template-rule-raises-regret.md). We made no new attempt at that.
 The [new centering of tags](bug-mix-of-tags-moves-costs.md) moved legal text with tags from 35.0 to 35.3 with 40 firms, and from 22.1 to 22.2 with 150 (seeds 301 and 1).
 
+## After the last fixes of costs
+
+Commit 46bafc33 gave the same figures, with new uploads from its own client.
+
+| Case | 46bafc33 |
+|---|---|
+| Legal text, 40 and 150 firms, seed 301 | 44.8, 23.7 |
+| With task tags | 36.5, 21.2 |
+| Without atoms | 59.2, 44.2 |
+| RouterBench's score, seeds 401 to 405 | 0.7307 (0.7308, 0.7344, 0.7311, 0.7259, 0.7312) |
+| With task tags | 0.7297 (0.7309, 0.7337, 0.7311, 0.7261, 0.7268) |
+
+An independent tester (a model) measured the ten families with 100 firms and seed 9301. Their regrets were identical on a93ae260 and 12d91ed6.
+
+| `default` | `flat` | `nonlinear` | `anisotropic` | `discrete` | `graders` | `confounded` | `rare-topics` | `drift` | `heterogeneous` |
+|---|---|---|---|---|---|---|---|---|---|
+| 6.58 | 6.20 | 14.62 | 9.58 | 8.07 | 6.72 | 8.83 | 15.83 | 6.83 | 51.03 |
+
 ## Against each firm's own router
 
 Cells hold regret, and the firms that are significantly behind.
