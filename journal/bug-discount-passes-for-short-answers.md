@@ -33,3 +33,11 @@ Expected over true cost, with 4,000 rows per firm and answers of 1,000 tokens. S
 | Its answers have half the usual length, and an unstated cache halves the price of its prompts alone | 0.97 to 1.04, and 1.98 once | 1.04 to 1.98, which can exceed its list price |
 
 The model is then provisional. Without `output_tokens`, both equal a discount of all sources. Ordinary logs, and shorter answers to longer prompts, gave the same costs as before. So did a later cut, which is still reported.
+
+**Why the fix stays.** Half the input price with half the usual answers gives the same bills as half of both prices with the usual answers. So a rule that lowers the first history's cost restores the bug in the second, and none was built.
+With a cache that halves the prompts' price, and usual answers of 2,000 or 3,000 tokens, the cost is 1.11 to 1.16 times the bills, which is the list price. It is 1.52 to 1.55 times with answers of 70% of the usual length, and twice with 50%.
+With usual answers of 1,500 tokens, the last case cost twice its bills before the fix too.
+
+The old bug understated a cost by the discount, 40% in these worlds, without a notice, so other firms overspent. The new one overstates a cost, at most to the list prices with the usual answers, and the model is reported as provisional.
+A large error needs both the cache and short answers. We have no data on how often either history occurs.
+The expected failure is `test_unstated_cache_does_not_raise_a_model_with_short_answers_above_its_list_cost`.

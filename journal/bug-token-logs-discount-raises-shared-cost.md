@@ -22,4 +22,19 @@ Two of these seeds showed the second cause, so they are not held out for it. On 
 **Cost.** Federations whose logs all have tokens, or all lack them, are unchanged. If most list prices were outdated before the first logs, the token logs now pass for discounted, and costs move toward the registered prices.
 A review measured that with 4 token logs among 12 firms, and true prices of 60% for three or all five models: costs were 1.04 to 1.76 times the bills, against 0.95 to 1.21. With one or two such models, they moved by at most 0.05.
 
-**Test.** `test_discount_of_token_logs_on_all_models_moves_no_cost_beside_dollar_logs`.
+**Why the fix stays.** We tried shares relative to the token log that pays the most. That restores the earlier costs under outdated prices, and also the bug if all token logs have a discount, so it is not used.
+Cells are expected costs over the dollar logs' bills, for four models and 4 token logs among 12 firms. The relative shares gave the figures of "Before" in all six worlds.
+
+| History | Models with token costs | Before | After |
+|---|---|---|---|
+| All token logs pay 60% | One | 0.62 to 1.01 | 1.00 to 1.01 |
+| | None | 1.09 to 1.11 | 1.00 to 1.01 |
+| All list prices are outdated, and all firms pay 60% | One | 1.02 to 1.68 | 1.49 to 1.50 |
+| | None | 1.49 to 1.50 | 1.46 to 1.47 |
+| Three list prices are outdated | One | 1.01 to 1.68 | 1.06 to 1.65 |
+| | None | 1.00 to 1.02 | 1.15 to 1.44 |
+
+The old bug needs only a firm's discount, which is ordinary and which the operator cannot correct, and it also understated costs. The new one needs most list prices to be wrong, overstates costs, and is the operator's to correct.
+A model with token costs had the entered price before the fix too. We have no data on how often either history occurs.
+
+**Tests.** `test_discount_of_token_logs_on_all_models_moves_no_cost_beside_dollar_logs`, and the expected failure `test_dollar_costs_follow_the_bills_if_the_list_prices_were_outdated_before_the_first_logs`.

@@ -101,6 +101,28 @@ def test_discount_of_token_logs_on_all_models_moves_no_cost_beside_dollar_logs()
     assert get_costs(table) == pytest.approx(LIST_COSTS, rel=0.06)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="taken for a discount of the token logs")
+def test_dollar_costs_follow_the_bills_if_the_list_prices_were_outdated_before_the_first_logs():
+    """All firms pay 60% for three of the four models. Four of 12 log tokens, too few for any model's token costs."""
+    factors = [0.6, 0.6, 0.6, 1]
+    logs = [create_log(seed, factors, models=np.roll(NAMES, seed)[:3].tolist()) for seed in (*range(4), *range(10, 18))]
+    table = build_from_logs(logs[:4] + [log.replace_columns(input_tokens=-1, output_tokens=-1) for log in logs[4:]])
+    assert get_costs(table) == pytest.approx(LIST_COSTS * factors, rel=0.1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="taken for a discount of all sources")
+def test_unstated_cache_does_not_raise_a_model_with_short_answers_above_its_list_cost():
+    """Five of 12 firms have tried `b`, whose prompts cost half. No log has `output_tokens` or `cached_tokens`."""
+    length_factors, logs = np.array([4, 2, 4, 4]), []
+    for seed in range(12):
+        models = NAMES if seed < 5 else ("a", "c", "d")
+        log = create_log(seed, models=models, length_factors=length_factors, row_count=4000)
+        savings = (log.model == "b") * log.input_tokens * LIST_PRICES[1, 0] / 2e6
+        logs.append(log.replace_columns(cost=log.cost - savings, output_tokens=-1, cached_tokens=-1))
+    list_costs = (3000 * LIST_PRICES[:, 0] + 500 * length_factors * LIST_PRICES[:, 2]) / 1e6
+    assert get_costs(build_from_logs(logs))[1] < 1.1 * list_costs[1]
+
+
 def test_two_firms_with_tokens_do_not_displace_the_dollars_of_the_others():
     logs = [create_log(seed).replace_columns(output_tokens=-1) for seed in range(8)]
     table = build_from_logs([*logs, *(create_log(seed, length_factors=0.05) for seed in (8, 9))])

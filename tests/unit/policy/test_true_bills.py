@@ -500,6 +500,13 @@ def test_ended_discount_on_the_models_in_use_does_not_raise_the_costs_of_the_oth
     assert get_costs(blended) == pytest.approx(LIST_COSTS, rel=TOLERANCE)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="taken for shorter earlier prompts")
+def test_ended_discount_on_the_models_in_use_keeps_the_discount_on_the_others(table):
+    earlier_rows = remove_tokens(create_log(10, 0.7).replace_columns(timestamp=1))
+    blended = blend_log(table, earlier_rows + create_log(11, models=NAMES[:2]).replace_columns(timestamp=2))
+    assert get_costs(blended) == pytest.approx(LIST_COSTS * [1, 1, 0.7, 0.7], rel=TOLERANCE)
+
+
 @pytest.mark.parametrize("stated_share", [None, 0.5])
 def test_discount_that_is_no_longer_than_earlier_batch_jobs_applies_only_if_stated(table, stated_share):
     log, indices = create_log(10, models=["a"]), np.arange(1500)
