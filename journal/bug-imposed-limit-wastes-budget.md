@@ -14,3 +14,5 @@ A bound only until the key's first short answer was rejected, because a batch of
 **Cost.** Fewer calls with answers of middle length run at once, and a new worker repeats more of a key's first answers.
 
 **Tests.** `test_discarded_answers_take_about_an_eighth_of_a_budget` and `test_budget_holds_if_all_answers_exceed_the_imposed_limit`.
+
+**Outcome.** The imposed limit was [withdrawn](imposed-limit.md#why-it-was-withdrawn) before any release, and with it this fault and its tests.

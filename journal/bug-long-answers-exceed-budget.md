@@ -13,7 +13,7 @@ half of a budget's rest. An upstream whose `parameters` set a limit reserves as 
 dearest call and its estimated input.
 
 Adding `max_tokens` to the request was rejected: a low one cuts answers, and a provider refuses one above its model's own.
-The gateway now [does so under contention](imposed-limit.md), and repeats the call in both cases.
+[Doing so under contention](imposed-limit.md) was built later, and withdrawn.
 
 **Cost.** Fewer such calls run at once: the budget's rest divided by 1.97 USD at an output price of 15 USD a million, and
 one once a bound is half of the rest. The others wait, and get 503 after 60 s. In an outage of the store, a lease covers

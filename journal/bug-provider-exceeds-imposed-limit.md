@@ -1,4 +1,4 @@
-# A provider that exceeds an imposed limit can exceed a budget (open)
+# A provider that exceeds an imposed limit can exceed a budget
 
 **Found by** CI, whose mock provider ignored `max_tokens`.
 
@@ -15,3 +15,5 @@ so ordinary calls would [wait again](bug-unlimited-calls-wait-under-a-small-budg
 
 **Tests.** `test_model_that_has_exceeded_an_imposed_limit_gets_no_other`, and the strict xfail
 `test_first_burst_for_a_model_that_exceeds_its_limit_stays_within_a_budget`.
+
+**Outcome.** The imposed limit was [withdrawn](imposed-limit.md#why-it-was-withdrawn) before any release, and with it this fault and its tests.

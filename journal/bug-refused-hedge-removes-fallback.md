@@ -9,7 +9,7 @@ other models were healthy.
 request took that for the end of its attempts.
 
 **Fix.** A hedge tries again while its stalled call is open, and a failure after a hedge without an answer still leads to a fallback. A later attempt
-reserves only for the remaining models, and can get an [imposed limit](imposed-limit.md). An attempt that was decided but never sent leaves its
+reserves only for the remaining models. An attempt that was decided but never sent leaves its
 endpoint available, or the repeated tries would use up the models on a stalled disk.
 
 **Cost.** None.

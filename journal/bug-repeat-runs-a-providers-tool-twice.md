@@ -13,3 +13,5 @@ reading: with the default `context_tokens`, its unknown input already kept the l
 **Cost.** Those calls reserve their whole bound, and so wait under a small budget.
 
 **Test.** `test_request_with_a_tool_that_the_provider_runs_is_not_repeatable`.
+
+**Outcome.** The imposed limit was [withdrawn](imposed-limit.md#why-it-was-withdrawn) before any release, and with it this fault and its tests.

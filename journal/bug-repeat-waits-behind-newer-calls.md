@@ -1,4 +1,4 @@
-# The repeat of a truncated answer waits behind newer calls (open)
+# The repeat of a truncated answer waits behind newer calls
 
 **Found by** an independent tester.
 
@@ -21,3 +21,5 @@ Both only move the refusal. A fix needs an order among the waiting calls of all 
 **Workaround.** Set `max_tokens` in the request, or in the upstream's `parameters`.
 
 **Test.** `test_repeat_of_a_truncated_answer_starts_once_all_earlier_calls_have_ended`, a strict xfail.
+
+**Outcome.** The imposed limit was [withdrawn](imposed-limit.md#why-it-was-withdrawn) before any release, and with it this fault and its tests.

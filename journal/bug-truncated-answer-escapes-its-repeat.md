@@ -12,3 +12,5 @@
 
 **Tests.** `test_tool_call_may_be_truncated_unless_its_count_is_below_the_limit`,
 `test_repeat_of_a_truncated_answer_keeps_its_model_whose_circuit_is_open` and `test_truncated_hedge_leaves_the_stalled_call_open`.
+
+**Outcome.** The imposed limit was [withdrawn](imposed-limit.md#why-it-was-withdrawn) before any release, and with it this fault and its tests.

@@ -22,14 +22,7 @@ answers, which should all run, from a burst of long ones, which would exceed the
 Not built: let the calls that have waited reserve only the dearest call so far, once another call has ended. That would serve
 the burst in two turns. But the shortest answers end first, so a burst of mixed lengths could exceed the budget.
 
-**Fix.** The gateway [imposes a limit](imposed-limit.md) on calls that would crowd a budget, and repeats a call that reaches it.
-On real processes, each row above now takes 10.1 to 10.7 s, with every request answered.
+**Second attempt.** The gateway [imposed a limit](imposed-limit.md) on calls that would crowd a budget, and repeated a call that reached it. On real processes, each row above then took 10.1 to 10.7 s, with every request
+answered. But it billed discarded answers, held streams back, and exceeded a budget by 44% with a provider that ignores the limit. That is worse than a wait, so it was withdrawn.
 
-**Cost.** A truncated answer is billed, and a stream under an imposed limit arrives only at its end.
-
-**Still open** for a call that cannot be repeated, because a discarded answer would stay in its `conversation`, or its provider would
-run a tool twice. The plug-in imposes no limit either: LiteLLM would log and cache the truncated answer as a success. Calls with long answers wait too, once
-their limits fill the share of the budget that may be risked.
-
-**Tests.** `test_short_answers_without_an_output_limit_run_together_under_a_small_budget`, `tests/integration/gateway/test_imposed_limit.py`,
-and the strict xfail `test_short_answers_that_cannot_be_repeated_run_together_under_a_small_budget`.
+**Test.** The strict xfail `test_short_answers_without_an_output_limit_run_together_under_a_small_budget`.

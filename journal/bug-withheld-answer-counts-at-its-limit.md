@@ -14,3 +14,5 @@ The same run now counts 0.09 USD for a bill of 0.05. The rest is the estimate's 
 **Cost.** More of such a server's tool calls are repeated, because they use up the share for discarded answers more slowly.
 
 **Test.** `test_discarded_answer_without_usage_or_a_length_stop_counts_by_its_content`.
+
+**Outcome.** The imposed limit was [withdrawn](imposed-limit.md#why-it-was-withdrawn) before any release, and with it this fault and its tests.

@@ -1,4 +1,4 @@
-# An imposed output limit for calls that would crowd a budget
+# An imposed output limit for calls that would crowd a budget (built and withdrawn)
 
 **Problem.** The OpenAI SDK sends no output limit by default. Reserving an estimate for such a call [exceeded budgets](bug-long-answers-exceed-budget.md),
 and reserving its bound [made ordinary calls wait](bug-unlimited-calls-wait-under-a-small-budget.md). Nobody knows an answer's length in advance, but the provider can enforce one.
@@ -29,7 +29,7 @@ that were spent, and that went to discarded answers. The long drafts would cost 
 - A quarter at risk answers more requests. An eighth was chosen, because a refused request can be repeated, and spent money does not return.
 - The values above 101% come from the older rule that a bound takes at most half of a budget's rest, which one answer of a record length can exceed.
 
-## The chosen design
+## The design that was built
 
 - A call runs unchanged while all reservations stay within half of the budget's rest, or if it runs alone. The renewal of the leases decides that, so a call that its lease covers computes nothing more.
 - Open limited calls and the month's discarded answers share an eighth of the budget, divided among the workers. Beyond it, a call needs its whole bound.
@@ -43,7 +43,7 @@ that were spent, and that went to discarded answers. The long drafts would cost 
 An independent tester sent 60 concurrent requests with a new key of 5 USD to one worker, at 10 USD a million tokens, once for each cell. A cell has
 the answered requests and the mock provider's bill. All other requests got 503.
 
-| Answers | Release 0.4.0 | Reserve 131,072 tokens | The chosen design |
+| Answers | Release 0.4.0 | Reserve 131,072 tokens | The imposed limit |
 |---|---|---|---|
 | 500 tokens in 5 s | 60 for 0.30 USD | 36 for 0.18 USD | 60 for 0.30 USD |
 | 1,500 tokens in 15 s | 30 for 0.45 USD | 15 for 0.23 USD | 15 for 0.83 USD |
@@ -51,9 +51,20 @@ the answered requests and the mock provider's bill. All other requests got 503.
 | The same, from a provider that ignores the limit | 47 for 5.64 USD | 32 for 3.84 USD | 60 for 7.20 USD |
 
 The refusals of 0.4.0 were `overloaded`, because all four bursts arrived at once. So the limit gains nothing in a new key's first burst of answers above
-1,024 tokens, and the last row is a known issue that the whole bound did not have.
+1,024 tokens, and the last row is a fault that the whole bound does not have.
 
 **Cost.** The discarded answers above, and streams without increments while a budget is crowded. A worker forgets the recent lengths and its discarded answers when it stops.
 
 With budgets on 4,000 keys, a request took 785 and 705 µs of CPU time, against 804 and 702 without this design and the [later checks of a key](bug-waiting-request-keeps-old-grant.md)
 (`python -m benchmarks.gateway.features`, alternating runs on a machine with more busy processes than cores). The difference is within the noise.
+
+## Why it was withdrawn
+
+It was to cure a delay, and it cost money instead. Within an hour, independent testers found eight faults in it. Six were fixed: [a wasted budget](bug-imposed-limit-wastes-budget.md),
+[three around the repeat](bug-truncated-answer-escapes-its-repeat.md), [a search that ran twice](bug-repeat-runs-a-providers-tool-twice.md) and [a wrong cost](bug-withheld-answer-counts-at-its-limit.md). Two resisted:
+[a budget exceeded by 44%](bug-provider-exceeds-imposed-limit.md), and [a 503 after a billed call](bug-repeat-waits-behind-newer-calls.md). A test that the budget holds had to become an expected failure.
+
+The wrong guess was that the simulation decided the matter: it showed more answers in nearly every cell, but had no provider that ignores a limit, and no tool call, hedge or stream. A call that waits or gets 503 costs nothing and can be
+repeated, and `max_tokens` avoids it. So the gateway reserves the whole bound again, and [that wait](bug-unlimited-calls-wait-under-a-small-budget.md) stays a known issue.
+
+Commit 5bba4c90 has the complete design, with the tests that these entries name.

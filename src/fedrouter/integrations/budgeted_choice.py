@@ -2,14 +2,11 @@
 
 import itertools
 import math
-from collections.abc import Callable
 
 from msgspec.structs import replace
 
 from fedrouter.formats.usage import Caller
 from fedrouter.integrations.model_choice import ModelChoice
-from fedrouter.integrations.rules.providers import ModelEndpoint
-from fedrouter.integrations.rules.request_profile import RequestProfile
 from fedrouter.integrations.usage.leases import Reservation
 from fedrouter.integrations.usage.recorder import BudgetExhaustedError
 from fedrouter.policy.decision import apply_defaults, find_models_beyond_limit
@@ -17,13 +14,7 @@ from fedrouter.router.options import DecisionReason
 
 
 class BudgetedChoice(ModelChoice):
-    """`may_impose_limit` returns whether its user can send an output limit, and repeat a call that reaches it."""
-
-    __slots__ = ("_limited_profile", "caller", "may_impose_limit")
-
-    caller: Caller
-    may_impose_limit: Callable[[], bool]
-    _limited_profile: RequestProfile  # The one from which the reservation has its `limited_cost`.
+    __slots__ = ()
 
     def _restrict_to_budget(self, error: BudgetExhaustedError) -> float:
         """Allow only the models whose reservation, or else whose prompt, fits the budget's rest. Return infinity.
@@ -63,16 +54,9 @@ class BudgetedChoice(ModelChoice):
     def _has_known_cost(self, model: str) -> bool:
         return model in self._pool.tariffs or model in self._owner.usage.highest_costs
 
-    async def _reserve_budget(self, likely_amount: float) -> Reservation | None:
+    async def _reserve_budget(self, caller: Caller, likely_amount: float) -> Reservation | None:
         """The budget admits a request before its model is known, so that no decision waits, or is made in vain."""
-        amount, is_unknown, min_amount, input_amount = self._compute_amounts(self.profile)
-        return await self._owner.usage.reserve_budget(
-            self.caller, amount, likely_amount, is_unknown, min_amount, input_amount, self._compute_limited_costs
-        )
-
-    def _compute_amounts(self, profile: RequestProfile) -> tuple[float, bool, float, float]:
-        """Return `max_cost`, `is_unknown`, `min_amount` and `input_amount` of a Reservation for any remaining model."""
-        pool, models, usage = self._pool, self._capable_models, self._owner.usage
+        pool, profile, models, usage = self._pool, self.profile, self._capable_models, self._owner.usage
         if tried_models := self.refusals_by_model:
             models = tuple(name for name in models if name not in tried_models or name in self._spare_endpoints)
         unpriced_models = tuple(itertools.filterfalse(pool.tariffs.__contains__, models))
@@ -85,27 +69,7 @@ class BudgetedChoice(ModelChoice):
             amount = max(amount, pool.compute_max_cost(model, profile))
             min_amount = max(min_amount, pool.compute_max_cost(model, profile, is_estimate=True))
             input_amount = max(input_amount, pool.compute_input_cost(model, profile))
-        return amount, bool(unknown_costs), min_amount, input_amount
-
-    def _compute_limited_costs(self) -> tuple[float, float]:
-        if self.profile.max_output_tokens or not self.may_impose_limit():
-            return math.inf, 0.0
-        output_limit = self._owner.output_limits.get_limit(self.caller.key)
-        self._limited_profile = replace(self.profile, max_output_tokens=output_limit)
-        max_cost, _, estimated_cost, _ = self._compute_amounts(self._limited_profile)
-        for model in self._owner.output_limits.unbounded_models.intersection(self._capable_models):
-            max_cost = max(max_cost, self._pool.compute_max_cost(model, self.profile))
-        return max_cost, estimated_cost
-
-    def _size_call(self, reservation: Reservation, model: str, endpoint: ModelEndpoint) -> tuple[float, int]:
-        """Return the amount to hold for the chosen model, and the output limit to impose, or 0."""
-        amount = self._compute_reservation(model) if self._has_known_cost(model) else reservation.amount
-        if reservation.is_limited and model in self._pool.tariffs:
-            self._owner.usage.lift_output_limit(reservation, amount)
-            if reservation.is_limited and model not in self._owner.output_limits.unbounded_models:
-                output_limit = 0 if endpoint.max_output_tokens else self._limited_profile.max_output_tokens
-                return self._pool.compute_max_cost(model, self._limited_profile), output_limit
-        return amount, 0
+        return await usage.reserve_budget(caller, amount, likely_amount, bool(unknown_costs), min_amount, input_amount)
 
     def _compute_reservation(self, model: str, is_likely_output: bool = False) -> float:
         """Return what the call can cost at most, as far as that is known before its answer."""

@@ -66,33 +66,10 @@ class ModelChoice:
     """
 
     __slots__ = (
-        "_allowed_providers",
-        "_capable_models",
-        "_cost_weight",
-        "_decision_time",
-        "_may_add_model",
-        "_options",
-        "_owner",
-        "_pool",
-        "_preferences",
-        "_probe_times_by_scope",
-        "_reasons",
-        "_rejected_preferences",
-        "_repeated_model",
-        "_rule_state",
-        "_space",
-        "_spare_endpoints",
-        "_tried_domains",
-        "find_field_use",
-        "get_granted_models",
-        "inline_embedder",
-        "is_last_model",
-        "previous_turn",
-        "profile",
-        "query",
-        "refusal_scope",
-        "refusals_by_model",
-        "restrictions",
+        "_allowed_providers", "_capable_models", "_cost_weight", "_decision_time", "_may_add_model", "_options",
+        "_owner", "_pool", "_preferences", "_probe_times_by_scope", "_reasons", "_rejected_preferences", "_rule_state",
+        "_space", "_spare_endpoints", "_tried_domains", "find_field_use", "get_granted_models", "inline_embedder",
+        "is_last_model", "previous_turn", "profile", "query", "refusal_scope", "refusals_by_model", "restrictions",
     )  # fmt: skip
 
     find_field_use: Callable[[], FieldUse]
@@ -122,7 +99,6 @@ class ModelChoice:
         self.refusals_by_model: dict[str, bool] = {}
         # The untried endpoints of those models, the latest model last.
         self._spare_endpoints: dict[str, list[ModelEndpoint]] = {}
-        self._repeated_model = ""  # Only an imposed limit has ended its call, so an open circuit does not skip it.
         if options.input_tokens is not None:
             profile = replace(profile, input_tokens=options.input_tokens, droppable_tokens=0)
         if options.max_cost is not None and profile.answer_count > 1:
@@ -240,9 +216,7 @@ class ModelChoice:
         """Yield the working endpoints of the tried models, then the untried models, then the other endpoints."""
         reasons = self._reasons | DecisionReason.FALLBACK | DecisionReason.OTHER_ENDPOINT
         models = [name for name in self._spare_endpoints if name in self._capable_models and self._list_endpoints(name)]
-        skipped = [
-            name for name in models if name != self._repeated_model and self._is_skipped(PROVIDER_SCOPE, name, now)
-        ]
+        skipped = [name for name in models if self._is_skipped(PROVIDER_SCOPE, name, now)]
         yield from (Preference((name,), (), reasons) for name in reversed(models) if name not in skipped)
         yield from (entry for entry in self._list_untried_preferences(now) if entry.models or not models)
         yield from (Preference((name,), (), reasons) for name in skipped)

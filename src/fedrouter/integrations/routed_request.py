@@ -17,7 +17,7 @@ from fedrouter.integrations.conversation_index import compute_owner
 from fedrouter.integrations.decision_group import embed_texts
 from fedrouter.integrations.messages import DecisionReport
 from fedrouter.integrations.model_choice import is_model_granted
-from fedrouter.integrations.rules.answers import MAX_MARKUP_FACTOR, Answer
+from fedrouter.integrations.rules.answers import Answer
 from fedrouter.integrations.rules.apis import RESPONSES_API, Api
 from fedrouter.integrations.rules.capabilities import (
     get_refusal_scope,
@@ -52,7 +52,7 @@ class Attempt(msgspec.Struct, frozen=True):
     """One decision and the call that follows it. `probed_scopes` are those in which its circuit was open.
 
     `estimate` is recorded if the call may have been billed, but nothing is known of its answer. `tariff` is that at
-    the time of the decision. A positive `output_limit` must be sent, because the budgets cover no longer answer.
+    the time of the decision.
     """
 
     decision: DecisionReport
@@ -61,7 +61,6 @@ class Attempt(msgspec.Struct, frozen=True):
     estimate: UsageRecord
     tariff: Tariff | None
     endpoint: ModelEndpoint
-    output_limit: int = 0
 
 
 class RoutedRequest(BudgetedChoice):
@@ -73,8 +72,8 @@ class RoutedRequest(BudgetedChoice):
     """
 
     __slots__ = (
-        "_api", "_attempt", "_errors", "_header_lines", "_needs_lookup", "_output_limit", "_reservation",
-        "_turn_owner", "conversation_tag", "is_retry", "records",
+        "_api", "_attempt", "_errors", "_header_lines", "_needs_lookup", "_reservation", "_turn_owner", "caller",
+        "conversation_tag", "is_retry", "records",
     )  # fmt: skip
 
     def __init__(
@@ -85,11 +84,9 @@ class RoutedRequest(BudgetedChoice):
         super().__init__(owner, create_profile(api, fields, caller.key), options, header_lines)
         self._api, self.is_retry, self.conversation_tag = api, False, 0
         self.find_field_use = functools.partial(find_field_use, api, fields, self.profile.features)
-        self.may_impose_limit = _return_false
         self.records: list[UsageRecord] = []
         # Of the attempt that is being started.
         self._reservation: Reservation | None = None
-        self._output_limit = 0
         self._attempt: tuple[DecisionReport, list[Scope], UsageRecord, Tariff | None, ModelEndpoint] | None = None
         # The name of the endpoint that failed, or of the model that refused.
         self._errors: list[tuple[str, ErrorKind]] = []
@@ -188,7 +185,7 @@ class RoutedRequest(BudgetedChoice):
             self._rejected_preferences, may_be_stale = (), False
             try:
                 if owner.usage.has_budget:
-                    self._reservation = await self._reserve_budget(likely_amount)
+                    self._reservation = await self._reserve_budget(self.caller, likely_amount)
                 await owner.decisions.add_item(self)
             except BudgetExhaustedError as error:
                 if likely_amount < math.inf:
@@ -218,7 +215,7 @@ class RoutedRequest(BudgetedChoice):
             owner.stalls.exempt_call(call)
         if (turn := self.previous_turn) is not None:
             call.is_held = turn.model == report.model and self.profile.is_exchange()
-        return Attempt(report, call, probed_scopes, estimate, tariff, endpoint, self._output_limit)
+        return Attempt(report, call, probed_scopes, estimate, tariff, endpoint)
 
     def create_query(self, probe_times_by_scope: ProbeTimes) -> Query:
         self._probe_times_by_scope, self._preferences, self._decision_time = probe_times_by_scope, [], time.monotonic()
@@ -250,8 +247,9 @@ class RoutedRequest(BudgetedChoice):
         )  # fmt: skip
         failed_models[model], tariff = False, self._pool.tariffs.get(model)
         estimate = self._create_record(report, None, tariff)
-        reservation, self._reservation = self._reservation, None
-        amount, self._output_limit = (0.0, 0) if reservation is None else self._size_call(reservation, model, endpoint)
+        reservation, self._reservation, amount = self._reservation, None, 0.0
+        if reservation is not None:
+            amount = self._compute_reservation(model) if self._has_known_cost(model) else reservation.amount
         owner.usage.start_call(estimate, reservation, amount)
         self._tried_domains += (endpoint.failure_domain,)
         self._attempt = report, probed_scopes, estimate, tariff, endpoint
@@ -276,19 +274,6 @@ class RoutedRequest(BudgetedChoice):
         is_billed = may_be_billed or bool(reported and reported.cost)
         if record := self._owner.usage.end_call(attempt.estimate.decision_id, is_billed, reported, is_sent):
             self.records.append(record)
-
-    def discard_answer(self, attempt: Attempt, answer: Answer) -> None:
-        """In place of `record_usage`, for an answer under `output_limit` that is not forwarded."""
-        if answer.has_length_stop:  # Without its usage, any other answer counts at an estimate from its content.
-            answer.usage.output_tokens = answer.usage.output_tokens or attempt.output_limit
-        record = self._create_record(attempt.decision, answer, attempt.tariff).mark_unanswered()
-        self._owner.usage.count_discarded_answer(record)
-        self._append_answer(attempt, record)
-
-    def allow_unlimited_repeat(self, attempt: Attempt) -> None:
-        """The next attempt may go to the same endpoint, and waits until the budgets cover an answer of any length."""
-        self.may_impose_limit, self._repeated_model = _return_false, attempt.decision.model
-        self.allow_repeat(attempt)
 
     def end_token_count(self, attempt: Attempt, is_sent: bool) -> None:
         """In place of `end_attempt`, for a call that only counts tokens."""
@@ -358,17 +343,9 @@ class RoutedRequest(BudgetedChoice):
             self._owner.conversations.publish_turns()
 
     def record_usage(self, attempt: Attempt, answer: Answer) -> UsageRecord:
-        self._append_answer(attempt, record := self._create_record(attempt.decision, answer, attempt.tariff))
-        return record
-
-    def _append_answer(self, attempt: Attempt, record: UsageRecord) -> None:
-        self._owner.usage.append_record(record)
+        self._owner.usage.append_record(record := self._create_record(attempt.decision, answer, attempt.tariff))
         self.records.append(record)
-        if self._owner.usage.has_budget and not self.profile.max_output_tokens:
-            limits, output_tokens = self._owner.output_limits, record.output_tokens // self.profile.answer_count
-            limits.record_answer(self.caller.key, output_tokens)
-            if 0 < MAX_MARKUP_FACTOR * attempt.output_limit < output_tokens and not record.is_estimate:
-                limits.unbounded_models.add(record.model)
+        return record
 
     async def _record_embedding(self, provider: str) -> None:
         """A hosted embedder receives the text before there is a decision."""
@@ -422,10 +399,6 @@ class RoutedRequest(BudgetedChoice):
             # Under another ID, feedback cannot take the cost of all answers for that of one.
             record = replace(record, decision_id=f"{record.decision_id}-all")
         return record
-
-
-def _return_false() -> bool:
-    return False
 
 
 @functools.lru_cache(256)

@@ -36,7 +36,6 @@ from fedrouter.integrations.rules.capabilities import (
 )
 from fedrouter.integrations.rules.circuits import EMBEDDER_SCOPE, PROVIDER_SCOPE, Circuits
 from fedrouter.integrations.rules.loop_clock import LoopClock
-from fedrouter.integrations.rules.output_limits import OutputLimits
 from fedrouter.integrations.rules.providers import ClientRules, ModelEndpoint
 from fedrouter.integrations.rules.stalls import StallDetector
 from fedrouter.integrations.shared_memory import open_shared_map
@@ -66,7 +65,7 @@ class TextRouter:
     ) -> None:
         self.node, self._embedder = node, embedder
         self._circuit_entries = open_shared_map(node.data_directory, "circuits")
-        self.stalls, self.clock, self.output_limits = StallDetector(), LoopClock(), OutputLimits()
+        self.stalls, self.clock = StallDetector(), LoopClock()
         self.usage = UsageRecorder(node.store, node.data_directory, node.settings.name)
         # Call this before an answer ends, so that its usage and its conversation outlast this machine.
         self.flush_records = self.usage.flush_records

@@ -120,8 +120,7 @@ def test_burst_waits_for_the_calls_that_spend_the_budget(start_gateway, upstream
 def test_long_concurrent_answers_stay_within_the_budget(start_gateway, upstream, services, fields):
     async def reply_at_length(request, fields):
         await asyncio.sleep(0.3)
-        token_count = min(fields.get("max_tokens", 8000), 8000)
-        reply = create_chat_answer("mock")[0] | {"usage": {"prompt_tokens": 3, "completion_tokens": token_count}}
+        reply = create_chat_answer("mock")[0] | {"usage": {"prompt_tokens": 3, "completion_tokens": 8000}}
         return await reply_with_json(reply)(request, fields)
 
     # An answer costs 0.8 USD, which is far above the table's estimate.

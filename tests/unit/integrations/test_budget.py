@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import itertools
-import math
 import random
 import threading
 import time
@@ -492,25 +491,3 @@ def test_higher_budget_or_new_month_resets_the_integrator(budget, now, request_c
         state = update_budget_state(state, 100, FEBRUARY - 200 + count, count, count)
     assert state.relative_weight > 2 * initial_weight
     assert update_budget_state(state, budget, now, request_count, spend).relative_weight == initial_weight
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="newer calls take whatever an ended call releases")
-def test_repeat_of_a_truncated_answer_starts_once_all_earlier_calls_have_ended():
-    """A tenth of the budget is left. A limited call reserves a tenth of that, and the repeat half."""
-
-    def request_call(limited_cost):
-        reservation = own_leases.create_reservation("2027-01", ("firm",), 1.3)
-        reservation.min_amount = 0.08
-        own_leases.request_reservation(reservation, 0, is_offline=False)
-        reservation.limited_cost = reservation.risked_amount = limited_cost
-        renewal = own_leases.start_renewal({("2027-01", "firm"): ScopeState(own_cost=4.5)}, 1, 0)
-        own_leases.finish_renewal(renewal, is_committed=True)
-        return reservation
-
-    (own_leases := Leases()).set_limits({"firm": 5})
-    calls = [request_call(0.05) for _ in range(12)]
-    earlier_calls, repeat = [call for call in calls if call.is_held], request_call(math.inf)
-    for call in earlier_calls:
-        own_leases.release_reservation(call)
-        request_call(0.05)
-    assert repeat.verdict is Verdict.GRANTED

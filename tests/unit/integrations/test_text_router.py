@@ -136,9 +136,8 @@ def open_text_router(publisher, open_router):
         yield open_function
 
 
-def start_turn(text_router, messages, identifiers=(), may_impose_limit=False, **options):
+def start_turn(text_router, messages, identifiers=(), **options):
     routing = RoutedRequest(text_router, CHAT_API, {"messages": messages}, RouteOptions(**options))
-    routing.may_impose_limit = lambda: may_impose_limit
     routing.record_turn(attempt := asyncio.run(routing.start_attempt(messages)), identifiers)
     return routing, attempt
 
@@ -157,7 +156,6 @@ def test_budget_reserves_an_endpoints_fixed_limit_and_tier(open_text_router):
 def reserve_call(text_router, **fields):
     """Return the USD that the budget holds for the call."""
     routing = RoutedRequest(text_router, CHAT_API, {"messages": MESSAGES, **fields}, RouteOptions())
-    routing.may_impose_limit = lambda: True
     with mock.patch.object(text_router.usage, "start_call", wraps=text_router.usage.start_call) as start_call:
         asyncio.run(routing.start_attempt(MESSAGES))
     return start_call.call_args.args[1].amount
@@ -204,37 +202,13 @@ def test_concurrent_answers_of_a_record_length_stay_within_a_budget(open_text_ro
     assert sum(routing.record_usage(attempt, answer).cost for routing, attempt in calls) <= 0.101
 
 
+@pytest.mark.xfail(strict=True, raises=RetryLaterError, reason="each call without an output limit reserves its bound")
 def test_short_answers_without_an_output_limit_run_together_under_a_small_budget(open_text_router):
     (text_router := open_text_router(1)).usage.set_firm_budget(0.5)
     (answer := Answer(CHAT_API)).usage.read_usage({"prompt_tokens": 750, "completion_tokens": 500})
     with mock.patch.object(recorder_module, "_ADMISSION_TIMEOUT_SECONDS", 1):
-        calls = [start_turn(text_router, MESSAGES, may_impose_limit=True) for _ in range(32)]
-    assert [attempt.output_limit for _, attempt in calls] == [0] + [1024] * 31
+        calls = [start_turn(text_router, MESSAGES) for _ in range(32)]
     assert sum(routing.record_usage(attempt, answer).cost for routing, attempt in calls) == pytest.approx(0.04)
-
-
-@pytest.mark.xfail(strict=True, raises=RetryLaterError, reason="a call without an imposed limit reserves its bound")
-def test_short_answers_that_cannot_be_repeated_run_together_under_a_small_budget(open_text_router):
-    (text_router := open_text_router(1)).usage.set_firm_budget(0.5)
-    with mock.patch.object(recorder_module, "_ADMISSION_TIMEOUT_SECONDS", 1):
-        assert len([start_turn(text_router, MESSAGES) for _ in range(32)]) == 32
-
-
-def test_imposed_limit_follows_the_length_of_recent_answers(open_text_router):
-    def record_answers(output_tokens, answer_count):
-        """Return the limit of the next call."""
-        for _ in range(answer_count):
-            routing, attempt = start_turn(text_router, MESSAGES, may_impose_limit=True)
-            usage = {"prompt_tokens": 750, "completion_tokens": min(output_tokens, attempt.output_limit)}
-            (answer := Answer(CHAT_API)).usage.read_usage(usage)
-            routing.record_usage(attempt, answer)
-        routing, attempt = start_turn(text_router, MESSAGES, may_impose_limit=True)
-        routing.end_attempt(attempt, may_be_billed=False)
-        return attempt.output_limit
-
-    (text_router := open_text_router(1)).usage.set_firm_budget(0.5)
-    start_turn(text_router, MESSAGES)
-    assert [record_answers(*entry) for entry in ((3072, 1), (3072, 2), (1, 150))] == [2048, 6144, 1024]
 
 
 def test_fallback_reserves_nothing_for_the_model_that_it_leaves(open_text_router):
@@ -259,90 +233,6 @@ def test_attempt_whose_records_cannot_be_flushed_uses_up_no_model(open_text_rout
     assert asyncio.run(routing.start_attempt(MESSAGES)).decision.model == "a"
 
 
-def test_discarded_answers_take_about_an_eighth_of_a_budget(open_text_router):
-    """Every answer reaches its limit. A call without one needs half of the rest, beside the first."""
-    (text_router := open_text_router(1)).usage.set_firm_budget(0.1)
-    first_call, calls = start_turn(text_router, MESSAGES), []
-    with mock.patch.object(recorder_module, "_ADMISSION_TIMEOUT_SECONDS", 1):
-        for _ in range(2):
-            with contextlib.suppress(RetryLaterError):
-                while True:
-                    calls.append(start_turn(text_router, MESSAGES, may_impose_limit=True))
-            for routing, attempt in (call for call in calls if not call[0].records):
-                routing.discard_answer(attempt, Answer(CHAT_API, has_length_stop=True))
-    assert first_call[1].output_limit == 0
-    assert 0.0125 <= sum(routing.records[0].cost for routing, _ in calls) <= 0.0125 + 0.001774
-
-
-def test_discarded_answer_without_usage_or_a_length_stop_counts_by_its_content(open_text_router):
-    """It is a stream that its caller has cancelled, or a tool call that only a count could have cleared."""
-    (text_router := open_text_router(1)).usage.set_firm_budget(0.1)
-    _, (routing, attempt) = (start_turn(text_router, MESSAGES, may_impose_limit=True) for _ in range(2))
-    routing.discard_answer(attempt, Answer(CHAT_API, has_tool_call=True, other_output_size=120))
-    assert (attempt.output_limit, routing.records[0].output_tokens) == (1024, 30)
-
-
-def spend_beyond_limits(text_router):
-    """Start calls until one waits, and return what they cost if each is billed 40,000 output tokens."""
-    (answer := Answer(CHAT_API)).usage.read_usage({"prompt_tokens": 750, "completion_tokens": 40_000})
-    calls = []
-    with contextlib.suppress(RetryLaterError), mock.patch.object(recorder_module, "_ADMISSION_TIMEOUT_SECONDS", 1):
-        while True:
-            calls.append(start_turn(text_router, MESSAGES, may_impose_limit=True, allowed_models=("a",)))
-    return sum(routing.record_usage(attempt, answer).cost for routing, attempt in calls)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only an answer shows that a limit is not enforced")
-def test_first_burst_for_a_model_that_exceeds_its_limit_stays_within_a_budget(open_text_router):
-    (text_router := open_text_router(1)).usage.set_firm_budget(0.1)
-    assert spend_beyond_limits(text_router) <= 0.101
-
-
-def test_model_that_has_exceeded_an_imposed_limit_gets_no_other(open_text_router):
-    (text_router := open_text_router(1)).usage.set_firm_budget(0.1)
-    text_router.usage.set_firm_budget(spend_beyond_limits(text_router) + 0.1)
-    assert spend_beyond_limits(text_router) <= 0.101
-
-
-def test_repeat_of_a_truncated_answer_keeps_its_model_whose_circuit_is_open(open_text_router):
-    routing, attempt = start_turn(text_router := open_text_router(1), MESSAGES)
-    text_router.circuits.record_failure(PROVIDER_SCOPE, attempt.decision.model, time.monotonic(), 600)
-    routing.allow_unlimited_repeat(attempt)
-    assert asyncio.run(routing.start_attempt(MESSAGES)).decision.model == attempt.decision.model
-
-
-@pytest.mark.parametrize(
-    ("output_tokens", "expected_results"),
-    [(None, [False, True]), (900, [False, False]), (1027, [True, True]), (2048, [False, True])],
-)
-def test_tool_call_may_be_truncated_unless_its_count_is_below_the_limit(output_tokens, expected_results):
-    answers = [Answer(CHAT_API, has_tool_call=has_tool_call) for has_tool_call in (False, True)]
-    for answer in answers:
-        answer.usage.output_tokens = output_tokens
-    assert [answer.has_reached_limit(1024) for answer in answers] == expected_results
-
-
-def test_call_of_a_cheap_model_gets_no_limit_for_the_bound_of_an_expensive_one(open_text_router):
-    models = {name: ModelSettings(input_price=price, output_price=price) for name, price in (("a", 10), ("b", 0.1))}
-    text_router = open_text_router(1)
-    endpoints = {name: text_router.endpoints_by_model[name] for name in models}
-    text_router.apply_settings(models, RoutingSettings(monthly_budget=2, cost_weight=1e6), endpoints)
-    attempts = [start_turn(text_router, MESSAGES, may_impose_limit=True, explore=False)[1] for _ in range(8)]
-    assert {(attempt.decision.model, attempt.output_limit) for attempt in attempts} == {("b", 0)}
-
-
-def test_short_answers_without_an_output_limit_run_together_on_a_lease(open_text_router):
-    (text_router := open_text_router(1)).usage.set_firm_budget(1)
-    routing, attempt = start_turn(text_router, MESSAGES)
-    (answer := Answer(CHAT_API)).usage.read_usage({"prompt_tokens": 750, "completion_tokens": 500})
-    routing.record_usage(attempt, answer)
-    (writer := text_router.usage.start_syncing()).commit_now()
-    with stop_store(text_router.node.store), mock.patch.object(recorder_module, "_ADMISSION_TIMEOUT_SECONDS", 5):
-        wait_until(lambda: not writer.can_renew())
-        attempts = [start_turn(text_router, MESSAGES, may_impose_limit=True)[1] for _ in range(6)]
-    assert [attempt.output_limit for attempt in attempts] == [0] + [1024] * 5
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the provider never states the count")
 def test_cancelled_call_with_digits_counts_at_the_providers_tokens(open_text_router):
     """Some providers count a token for each digit."""
@@ -359,13 +249,6 @@ def test_prompt_that_alone_costs_more_than_the_rest_of_a_budget_is_refused(open_
 
 
 def test_call_with_a_file_runs_beside_others_under_a_budget_below_its_bound(open_text_router):
-    (text_router := open_text_router(1)).usage.set_firm_budget(1)
-    messages = [{"role": "user", "content": [{"type": "file"}]}]
-    amounts = [reserve_call(text_router, **fields) for fields in ({}, {"messages": messages}, {})]
-    assert amounts[:2] == pytest.approx([0.134088, 0.5]) and 0.00404 <= amounts[2] < 0.011208
-
-
-def test_call_with_a_file_runs_beside_calls_with_their_own_limit(open_text_router):
     (text_router := open_text_router(1)).usage.set_firm_budget(1)
     messages, limit = [{"role": "user", "content": [{"type": "file"}]}], {"max_tokens": 8192}
     amounts = [reserve_call(text_router, **fields) for fields in (limit, {"messages": messages}, limit)]

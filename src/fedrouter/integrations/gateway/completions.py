@@ -27,11 +27,11 @@ from fedrouter.integrations.gateway.requests import HeadFields, ModelRequest, de
 from fedrouter.integrations.gateway.settings import AUTO_MODEL
 from fedrouter.integrations.gateway.stream_writer import StreamOutput, StreamWriter
 from fedrouter.integrations.gateway.token_counts import count_tokens
-from fedrouter.integrations.gateway.upstream import NO_RETRY_LINE, UpstreamCall, UpstreamError
+from fedrouter.integrations.gateway.upstream import UpstreamCall, UpstreamError
 from fedrouter.integrations.messages import DecisionReport
 from fedrouter.integrations.routed_request import Attempt, RoutedRequest
 from fedrouter.integrations.rules.answers import Answer, EventKind
-from fedrouter.integrations.rules.apis import MESSAGES_API, RESPONSES_API, TOKEN_COUNT_PATH, Api
+from fedrouter.integrations.rules.apis import RESPONSES_API, TOKEN_COUNT_PATH, Api
 from fedrouter.integrations.rules.call_tags import add_tags
 from fedrouter.integrations.rules.provider_errors import (
     MISSING_ENDPOINT_STATUSES,
@@ -39,7 +39,6 @@ from fedrouter.integrations.rules.provider_errors import (
     classify_error,
     find_error_status,
 )
-from fedrouter.integrations.rules.request_fields import is_repeatable
 from fedrouter.integrations.rules.request_profile import RequestProfile
 from fedrouter.integrations.rules.restrictions import FIELD_NAME, narrow_models
 from fedrouter.integrations.text_router import TextRouter
@@ -168,8 +167,6 @@ class CompletionService:
             return await count_tokens(request, functools.partial(self._start_routing, request, grant, digest, False))
         routing = self._start_routing(request, grant, digest)
         routing.is_retry = fields.is_retry
-        if api is not MESSAGES_API:  # That API requires a limit.
-            routing.may_impose_limit = functools.partial(is_repeatable, request.fields)
         stream = StreamWriter(connection, self._output, head.accepts_chunks, ticket.arrival_time)
         exchange = _Exchange(request, grant, routing, stream, [])
         if not grant.rate_limits:
@@ -208,8 +205,6 @@ class CompletionService:
             self._metrics.count_embedder_failure()
         try:
             call = await self._find_answer(exchange, attempt)
-            if call is not None and call.attempt.output_limit:
-                call = await self._replace_truncated_answer(call)
         except Exception:
             if exchange.stream.has_started:
                 exchange.stream.connection.abort()
@@ -242,9 +237,9 @@ class CompletionService:
             try:
                 upstream = cast(Upstream, attempt.endpoint)
                 keep_alive, get_time = exchange.stream.keep_alive, self._router.clock.get_time
-                may_reuse, limit = not exchange.stale_attempts, attempt.output_limit
+                may_reuse = not exchange.stale_attempts
                 call = _Call(
-                    exchange, attempt, UpstreamCall(upstream, exchange.request, keep_alive, get_time, may_reuse, limit)
+                    exchange, attempt, UpstreamCall(upstream, exchange.request, keep_alive, get_time, may_reuse)
                 )
             except BaseException:
                 exchange.routing.end_attempt(attempt, may_be_billed=False, is_sent=False)
@@ -258,10 +253,6 @@ class CompletionService:
                 # A call that its hedge has closed fails as interrupted.
                 self._end_call(call, Outcome.FAILURE, error.may_be_billed)
                 _log_failure("upstream failed", attempt.decision, str(error))
-                if attempt.output_limit and error.may_refuse_limit() and call.hedge is None:
-                    _clear_frames(error)
-                    attempt = await self._start_unlimited_repeat(call, is_billed=False)
-                    continue
                 if call.upstream.is_stale():
                     exchange.stale_attempts.append(attempt)
                     exchange.routing.allow_repeat(attempt)
@@ -293,42 +284,6 @@ class CompletionService:
                     raise
             attempt = await self._start_fallback(exchange)
         return None
-
-    async def _replace_truncated_answer(self, call: _Call) -> _Call | None:
-        """Nothing of an answer under an imposed limit is forwarded before its end. See journal/imposed-limit.md."""
-        try:
-            await call.upstream.read_remaining_events()
-        except BaseException:
-            try:
-                await self._read_missing_count(call)
-            finally:
-                self._discard_answer(call)
-            raise
-        # A server can end a truncated tool call with an error event.
-        is_failed = call.upstream.ending is EventKind.ERROR
-        if not (is_failed or call.upstream.answer.has_reached_limit(call.attempt.output_limit)):
-            return call
-        self._discard_answer(call)
-        return await self._find_answer(call.exchange, await self._start_unlimited_repeat(call, is_billed=True))
-
-    def _discard_answer(self, call: _Call) -> None:
-        call.exchange.routing.discard_answer(call.attempt, call.upstream.answer)
-        self._close_call(call, Outcome.CANCELLED)
-
-    async def _start_unlimited_repeat(self, call: _Call, is_billed: bool) -> Attempt | None:
-        """Without an attempt, the cause becomes the request's last failure."""
-        exchange = call.exchange
-        if call.hedge is not None:  # It is cancelled, but may not have released its attempt yet.
-            await asyncio.wait([call.hedge])
-        exchange.routing.allow_unlimited_repeat(call.attempt)
-        try:
-            return await exchange.routing.start_attempt(exchange.request.messages)
-        except FedRouterError as error:
-            body = encode_error(error.http_status, error.code, str(error))
-            failure = UpstreamError(error.code, error.http_status, body, NO_RETRY_LINE * is_billed)
-            exchange.failures[:] = [(failure, call.attempt.decision)]
-            _clear_frames(error)
-            return None
 
     async def _start_fallback(self, exchange: _Exchange, stalled_call: _Call | None = None) -> Attempt | None:
         """After a temporary refusal, as by a budget's reservations, this tries again while `stalled_call` is open."""
@@ -373,8 +328,6 @@ class CompletionService:
     async def _hedge_call(self, stalled_call: _Call) -> _Call | None:
         exchange = stalled_call.exchange
         call = await self._find_answer(exchange, await self._start_fallback(exchange, stalled_call))
-        if call is not None and call.attempt.output_limit:  # A truncated answer must not end the stalled call.
-            call = await self._replace_truncated_answer(call)
         if call is not None:
             stalled_call.upstream.close()
         return call

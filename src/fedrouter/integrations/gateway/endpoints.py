@@ -45,8 +45,6 @@ class Upstream(ModelEndpoint):
         self.uses_stated_cost = settings.uses_stated_cost is not False
         # `stream_options` makes a chat stream report its usage. It is sent from this time on.
         self.stream_options_time = math.inf if "stream_options" in settings.unsupported else -math.inf
-        # Some servers ignore `max_completion_tokens`. Those that need it refuse `max_tokens`, and say so.
-        self.chat_limit_field = "max_tokens"
         self._is_declared_direct = "disable_fallbacks" in settings.unsupported
         try:
             proxy = None if settings.proxy is None else parse_http_url(settings.proxy, "proxy")
@@ -67,12 +65,9 @@ class Upstream(ModelEndpoint):
         super().__init__(name or model, settings.provider or str(url.host), settings.model or model, failure_domain)
 
     def send_request(
-        self, request: ModelRequest, asks_for_usage: bool, may_reuse: bool = True, assumes_proxy: bool = False,
-        output_limit: int = 0,
-    ) -> HttpReply:  # fmt: skip
+        self, request: ModelRequest, asks_for_usage: bool, may_reuse: bool = True, assumes_proxy: bool = False
+    ) -> HttpReply:
         document = {**request.document, "model": self.upstream_model}
-        if output_limit:
-            document[self.chat_limit_field if request.api is CHAT_API else "max_output_tokens"] = output_limit
         if (assumes_proxy or self._base_url in _litellm_urls) and not list_upstream_fallbacks(document):
             document["disable_fallbacks"] = True
         for name, value in self._parameters[request.api.name].items():

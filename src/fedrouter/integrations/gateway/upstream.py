@@ -32,9 +32,8 @@ _RECONNECT_SECONDS = 5.0
 _MAX_ANNOUNCEMENT_COUNT = 16
 # After the last event, the connection is reused if the reply ends within this time.
 _DISCARD_TIMEOUT_SECONDS = 0.25
-NO_RETRY_LINE = b"x-should-retry: false\r\n"
+_NO_RETRY_LINE = b"x-should-retry: false\r\n"
 _JSON_TYPE = b"application/json"
-_NEWER_LIMIT_FIELD = "max_completion_tokens"
 _FORWARDED_HEADERS = (b"x-request-id", b"request-id", b"retry-after", b"retry-after-ms", b"x-should-retry")
 
 
@@ -54,10 +53,6 @@ class UpstreamError(Exception):
         self.retry_after_seconds, self.may_be_billed = retry_after_seconds, may_be_billed
         self.kind = ErrorKind.CONTENT_FILTER if status == 200 else classify_error(status, body)
 
-    def may_refuse_limit(self) -> bool:
-        """An output limit can exceed the model's own, the rest of its context or the account's rate limit."""
-        return self.kind in (ErrorKind.CAPABILITY, ErrorKind.REQUEST) and self.status in (400, 413, 422, 429)
-
 
 class UpstreamCall:
     """The constructor sends the request. The owner calls `enforce_deadline` periodically, and `close` at the end.
@@ -68,16 +63,15 @@ class UpstreamCall:
 
     __slots__ = (
         "_assumes_proxy", "_buffer", "_choice_count", "_deadline", "_get_time", "_has_content", "_has_expired",
-        "_hides_usage", "_is_reading", "_may_substitute", "_on_keep_alive", "_output_limit", "_reply", "_request",
-        "_upstream", "_writer", "answer", "body", "ending", "events", "header_lines", "is_interrupted",
-        "timeout_seconds",
+        "_hides_usage", "_is_reading", "_may_substitute", "_on_keep_alive", "_reply", "_request", "_upstream",
+        "_writer", "answer", "body", "ending", "events", "header_lines", "is_interrupted", "timeout_seconds",
     )  # fmt: skip
 
     def __init__(
         self, upstream: Upstream, request: ModelRequest, on_keep_alive: Callable[[], None] = lambda: None,
-        get_time: Callable[[], float] = time.monotonic, may_reuse: bool = True, output_limit: int = 0,
+        get_time: Callable[[], float] = time.monotonic, may_reuse: bool = True,
     ) -> None:  # fmt: skip
-        self._get_time, self.timeout_seconds, self._output_limit = get_time, upstream.timeout_seconds, output_limit
+        self._get_time, self.timeout_seconds = get_time, upstream.timeout_seconds
         self._upstream, self._request, self._on_keep_alive = upstream, request, on_keep_alive
         self.body = self.header_lines = b""
         self.is_interrupted = self._has_content = self._has_expired = self._is_reading = False
@@ -95,7 +89,7 @@ class UpstreamCall:
             and not (request.fields.get("stream_options") or {}).get("include_usage")
         )
         self._assumes_proxy = not upstream.is_identified()
-        self._reply = upstream.send_request(request, self._hides_usage, may_reuse, self._assumes_proxy, output_limit)
+        self._reply = upstream.send_request(request, self._hides_usage, may_reuse, self._assumes_proxy)
         self._deadline = get_time() + self.timeout_seconds
 
     async def read_start(self) -> None:
@@ -145,13 +139,6 @@ class UpstreamCall:
         if not chunk and not events:
             raise TransferError(f"the stream has no {'last event' if self._has_content else 'event with content'}")
         self._add_events(events)
-
-    async def read_remaining_events(self) -> None:
-        """Add the rest of a stream to `events`. If it breaks off, the next `read_events` raises that error."""
-        with contextlib.suppress(TransferError):
-            while self._request.is_stream and self.ending is None:
-                self._on_keep_alive()
-                await self.read_events()
 
     async def read_input_count(self) -> None:
         """Resume a cancelled read, and discard the reply until it has stated its input tokens, or has ended."""
@@ -218,7 +205,7 @@ class UpstreamCall:
 
     async def _read_head(self) -> None:
         """Wait for status 200. Only a request that cannot have been billed is repeated."""
-        is_reduced, may_rename_limit = False, bool(self._output_limit) and self._request.api is CHAT_API
+        is_reduced = False
         while True:
             await self._reply.read_head()
             may_lack_header = self._request.is_stream and self._assumes_proxy
@@ -232,15 +219,11 @@ class UpstreamCall:
                 self._assumes_proxy = False
             elif self._hides_usage and refuses_stream_options(error.status, error.body):
                 self._hides_usage, is_reduced = False, True
-            elif may_rename_limit and error.kind is ErrorKind.CAPABILITY and _NEWER_LIMIT_FIELD.encode() in error.body:
-                self._upstream.chat_limit_field, may_rename_limit = _NEWER_LIMIT_FIELD, False
             else:
                 if self._hides_usage and error.kind is ErrorKind.CAPABILITY:
                     error.args = (f'{error}; if every stream fails, set unsupported = ["stream_options"]',)
                 raise error
-            self._reply = self._upstream.send_request(
-                self._request, self._hides_usage, True, self._assumes_proxy, self._output_limit
-            )
+            self._reply = self._upstream.send_request(self._request, self._hides_usage, True, self._assumes_proxy)
         if is_reduced:
             self._upstream.stream_options_time = time.monotonic() + STREAM_OPTIONS_RETRY_SECONDS
 
@@ -295,7 +278,7 @@ class UpstreamCall:
     def _create_error(self, status: int, code: str, cause: str) -> UpstreamError:
         """The provider may have billed the call, so the caller's client must not repeat it."""
         return UpstreamError(
-            cause, status, self._encode_error(status, code, cause), NO_RETRY_LINE, may_be_billed=self.has_connected()
+            cause, status, self._encode_error(status, code, cause), _NO_RETRY_LINE, may_be_billed=self.has_connected()
         )
 
     def _encode_error(self, status: int, code: str, cause: str) -> bytes:

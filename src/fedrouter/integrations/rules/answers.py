@@ -9,8 +9,6 @@ from fedrouter.integrations.rules.apis import CHAT_API, COMPLETIONS_API, MESSAGE
 from fedrouter.integrations.rules.reported_usage import ReportedUsage, get_objects
 
 DONE_DATA = b"[DONE]"
-# A provider may count a few tokens of markup beyond an output limit.
-MAX_MARKUP_FACTOR = 1.1
 
 # The provider runs these tools itself.
 SERVER_TOOL_CALL_TYPES = ("server_tool_use", "mcp_tool_use")
@@ -24,7 +22,6 @@ _OTHER_OUTPUT_FIELDS = frozenset(("arguments", "partial_json", "thinking", "reas
 # An entry without these has no tool call and no other output than text.
 _NON_TEXT_FIELDS = frozenset(("tool_calls", "call_id", "type", "input", *_OTHER_OUTPUT_FIELDS))
 _FAILED_FINISH_REASONS = ("error", "insufficient_system_resource")
-_LENGTH_FINISH_REASONS = ("length", "max_tokens")
 
 
 class EventKind(enum.Enum):
@@ -100,7 +97,7 @@ class Answer(msgspec.Struct, eq=False):
     `identifiers` are those of its tool calls, of a stored response and of its items, by which a later request refers
     to it. `other_output_size` counts the characters of streamed reasoning and tool arguments. `model` is the name
     that the reply states. `sequence_number` is that of the latest event of a Responses stream. Without
-    `needs_text`, the text of further increments is only counted. `has_length_stop` is set in OpenAI's APIs.
+    `needs_text`, the text of further increments is only counted.
     """
 
     api: Api
@@ -115,7 +112,6 @@ class Answer(msgspec.Struct, eq=False):
     other_output_size: int = 0
     sequence_number: int = -1
     needs_text: bool = True
-    has_length_stop: bool = False
     _omitted_text_size: int = 0
     _has_filter_stop: bool = False
     _other_reply_size: int = 0
@@ -123,16 +119,6 @@ class Answer(msgspec.Struct, eq=False):
     def is_filtered(self) -> bool:
         """Return whether a content filter has stopped the answer before any output."""
         return self._has_filter_stop and not self._has_output()
-
-    def has_reached_limit(self, output_limit: int) -> bool:
-        """Some servers state the `finish_reason` "tool_calls" for a truncated tool call, so only a count clears one.
-
-        A count can include some markup, and is the sum of all choices.
-        """
-        token_count = self.usage.output_tokens
-        if self.has_length_stop or not token_count:
-            return self.has_length_stop or self.has_tool_call
-        return token_count >= output_limit and (self.has_tool_call or token_count <= MAX_MARKUP_FACTOR * output_limit)
 
     def get_output_size(self) -> int:
         """Return the characters of text, reasoning and tool arguments. A stream's last event may repeat them."""
@@ -239,7 +225,6 @@ class Answer(msgspec.Struct, eq=False):
         self.usage.read_usage(document.get("usage"))
         if not isinstance(choices := document.get("choices"), list):
             self._has_filter_stop |= _has_typed_filter_stop(document)
-            self.has_length_stop |= document.get("status") == "incomplete" and not self._has_filter_stop
             return False
         choice_count = failure_count = 0
         for choice in choices:
@@ -247,8 +232,6 @@ class Answer(msgspec.Struct, eq=False):
                 choice_count, reason = choice_count + 1, str(choice.get("finish_reason"))
                 if reason.startswith("content_filter"):  # Gemini appends the filter's name.
                     self._has_filter_stop = True
-                elif reason.lower() in _LENGTH_FINISH_REASONS:
-                    self.has_length_stop = True
                 if choice.get("error") or reason in _FAILED_FINISH_REASONS:
                     message = choice.get("message") or choice.get("delta")
                     failure_count += not (isinstance(message, dict) and message.get("content"))

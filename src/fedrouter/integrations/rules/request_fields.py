@@ -113,19 +113,6 @@ def find_field_use(api: Api, fields: Mapping[str, Any], features: Iterable[str])
     )
 
 
-def is_repeatable(fields: Mapping[str, Any]) -> bool:
-    """Return whether a discarded answer changes nothing at the provider, which stores conversations and runs tools.
-
-    A stored `prompt` can have tools of its own.
-    """
-    tools = _decode_value(fields.get("tools")) or []
-    return (
-        all(_decode_value(fields.get(name)) is None for name in ("conversation", "prompt", "web_search_options"))
-        and isinstance(tools, list)
-        and all(isinstance(tool, dict) and tool.get("type") in ("function", "custom") for tool in tools)
-    )
-
-
 def remove_unset_fields(api: Api, fields: Mapping[str, Any]) -> dict[str, Any]:
     """LiteLLM lets a null or an empty `extra_body` replace a deployment's own value, such as its region."""
     return {

@@ -18,8 +18,6 @@ _MIN_HEADROOM_SHARE = 0.01
 _DEMAND_SECONDS, _MAX_HEADROOM_SHARE = 60.0, 0.1
 # A budget's last call is admitted if its likely cost exceeds the budget by at most this share.
 _TOLERANCE_SHARE = 0.01
-# Calls get an imposed output limit until this share of a budget has gone, or can still go, to their discarded answers.
-_MAX_RISK_SHARE = 0.125
 _ROUNDING_SHARE = 1e-9
 _IDLE_RENEWAL_SECONDS = 30.0
 _REFUSAL_SECONDS = 1.0
@@ -52,11 +50,6 @@ class _Account(msgspec.Struct, eq=False, gc=False):
     # The silent writers' unspent claims, and what the budget has left if they were returned.
     lost_amount: float = 0.0
     unspent_amount: float = 0.0
-    other_held: float = 0.0  # The unspent claims of the other live writers.
-    # What this writer's open calls under an imposed limit can cost, what discarded answers have, and the sum's bound.
-    risked: float = 0.0
-    discarded: float = 0.0
-    max_risk: float = 0.0
     # The one call, admitted without the store, for which the lease covers only `highest_cost`.
     overdraft: "Reservation | None" = None
 
@@ -68,8 +61,6 @@ class Reservation(msgspec.Struct, eq=False, gc=False):
     `max_amount`, below which a call may still be admitted, and `max_output_tokens` to the scopes' longest answer.
     `min_amount` is the cost of the estimated input and the output limit, and `input_amount` that of the input alone.
     With `is_unknown`, nothing bounds the cost, so `amount` rises to the dearest call of any writer.
-    `limited_cost` is `max_cost` under an imposed output limit, and `is_limited` means that `amount` covers only that.
-    `risked_amount` is then lost if the answer reaches the limit.
     Any thread may call `wake_waiter`, once a renewal has set the `verdict` or this has become the first waiting one.
     """
 
@@ -80,9 +71,6 @@ class Reservation(msgspec.Struct, eq=False, gc=False):
     scope: str = ""
     is_held: bool = False
     is_unknown: bool = False
-    is_limited: bool = False
-    limited_cost: float = math.inf
-    risked_amount: float = 0.0
     min_amount: float = math.inf
     input_amount: float = 0.0
     likely_amount: float = math.inf
@@ -138,10 +126,14 @@ class Leases:
         """
         if reservation.verdict is not Verdict.WAITING or reservation.is_held:
             return reservation.verdict
-        _remove_output_limit(reservation)
-        verdict = _check_leases(reservation, now, is_offline)
-        if is_offline and verdict is Verdict.WAITING and _impose_output_limit(reservation):
-            verdict = _check_leases(reservation, now, is_offline)
+        verdict, reservation.amount = Verdict.GRANTED, _compute_held_amount(reservation, reservation.max_cost)
+        for (_, scope), account in reservation.accounts.items():
+            if (is_offline and account.refusal_end_time > -math.inf) or now < account.refusal_end_time:
+                verdict, reservation.scope = Verdict.SPENT, scope
+                break
+            amount = _compute_offline_claim(account, reservation) if is_offline else reservation.amount
+            if account.spent + account.reserved + amount >= account.cap and account.limit < math.inf:
+                verdict, reservation.scope = Verdict.WAITING, scope
         reservation.verdict = verdict
         if verdict is Verdict.WAITING:
             self.is_urgent |= reservation not in self._waiting or self.is_first_waiting(reservation)
@@ -160,22 +152,9 @@ class Leases:
     def resize_reservation(self, reservation: Reservation, amount: float) -> None:
         if amount > reservation.amount:
             amount = _compute_held_amount(reservation, amount)
-        if reservation.is_limited:
-            _set_risked_amount(reservation, min(reservation.risked_amount, amount))
         for account in reservation.accounts.values():
             account.reserved += amount - reservation.amount
         reservation.amount = amount
-
-    def lift_output_limit(self, reservation: Reservation, max_cost: float) -> None:
-        """Hold the chosen model's `max_cost` without a limit, if the leases cover it and it keeps no call out."""
-        increase = max_cost - reservation.amount
-        if increase <= 0 or not any(
-            _is_uncovered(account, increase) or _takes_over_half(account, increase)
-            for account in reservation.accounts.values()
-        ):
-            _set_risked_amount(reservation, 0.0)
-            reservation.is_limited = False
-            self.resize_reservation(reservation, max_cost)
 
     def release_reservation(self, reservation: Reservation) -> None:
         self._remove_waiting(reservation)
@@ -189,10 +168,6 @@ class Leases:
         for account in self.create_reservation(month, scopes, cost).accounts.values():
             account.spent, account.demand = account.spent + cost, account.demand + cost
             account.highest_cost, account.is_changed = max(account.highest_cost, cost), True
-
-    def add_discarded_cost(self, month: str, scopes: tuple[str, ...], cost: float) -> None:
-        for account in self.create_reservation(month, scopes, cost).accounts.values():
-            account.discarded += cost
 
     def list_due_keys(self, month: str, now: float, signals: Collection[Signal]) -> list[AccountKey]:
         """An idle lease stays as it is until another writer waits for its scope, or has had a dearer call there."""
@@ -226,16 +201,10 @@ class Leases:
             account.spent = max(account.spent, state.own_cost)
             account.highest_cost, account.lost_amount = max(account.highest_cost, state.highest_cost), state.other_lost
             account.unspent_amount = _compute_room(account, state) + state.other_held + state.other_lost
-            account.other_held, account.max_risk = state.other_held, _MAX_RISK_SHARE * account.limit / writer_count
         for reservation in list(self._waiting):
             if not reservation.accounts.keys() <= states.keys():
                 continue
-            _remove_output_limit(reservation)
-            if reservation.limited_cost < math.inf and any(
-                (account.open_count or states[key].other_open_count) and _takes_over_half(account, reservation.amount)
-                for key, account in reservation.accounts.items()
-            ):
-                _impose_output_limit(reservation)
+            reservation.amount = _compute_held_amount(reservation, reservation.max_cost)
             verdicts = {
                 key: _decide_admission(account, states[key], reservation)
                 for key, account in reservation.accounts.items()
@@ -302,8 +271,6 @@ class Leases:
                 account.open_count, account.is_changed = account.open_count + sign, True
                 account.reserved = account.reserved + sign * reservation.amount if account.open_count else 0.0
                 account.demand = max(account.demand, 2 * reservation.amount)
-                if reservation.is_limited:
-                    account.risked += sign * reservation.risked_amount
 
 
 def _compute_held_amount(reservation: Reservation, max_cost: float) -> float:
@@ -317,46 +284,6 @@ def _compute_held_amount(reservation: Reservation, max_cost: float) -> float:
         rest = min(rest, account.unspent_amount - account.lost_amount)
     max_amount = max(rest / 2, reservation.min_amount, highest_cost)
     return max(min(max_cost, max_amount), highest_cost * reservation.is_unknown)
-
-
-def _remove_output_limit(reservation: Reservation) -> None:
-    reservation.amount, reservation.is_limited = _compute_held_amount(reservation, reservation.max_cost), False
-
-
-def _impose_output_limit(reservation: Reservation) -> bool:
-    """Return whether it is imposed. It is not if the input makes up most of the bound."""
-    amount = _compute_held_amount(reservation, reservation.limited_cost)
-    may_risk = all(account.risked + account.discarded < account.max_risk for account in reservation.accounts.values())
-    if may_risk and amount < reservation.amount and 2 * reservation.limited_cost < reservation.max_cost:
-        reservation.amount, reservation.is_limited = amount, True
-    return reservation.is_limited
-
-
-def _set_risked_amount(reservation: Reservation, amount: float) -> None:
-    """`reservation` is held and limited."""
-    for account in reservation.accounts.values():
-        account.risked += amount - reservation.risked_amount
-    reservation.risked_amount = amount
-
-
-def _takes_over_half(account: _Account, amount: float) -> bool:
-    """The other half of the budget's rest is left to calls with an output limit."""
-    return 2 * (account.reserved + account.other_held + amount) > account.unspent_amount - account.lost_amount
-
-
-def _is_uncovered(account: _Account, amount: float) -> bool:
-    return account.spent + account.reserved + amount >= account.cap and account.limit < math.inf
-
-
-def _check_leases(reservation: Reservation, now: float, is_offline: bool) -> Verdict:
-    verdict = Verdict.GRANTED
-    for (_, scope), account in reservation.accounts.items():
-        if (is_offline and account.refusal_end_time > -math.inf) or now < account.refusal_end_time:
-            reservation.scope = scope
-            return Verdict.SPENT
-        if _is_uncovered(account, _compute_offline_claim(account, reservation) if is_offline else reservation.amount):
-            verdict, reservation.scope = Verdict.WAITING, scope
-    return verdict
 
 
 def _get_likely_cost(account: _Account, reservation: Reservation) -> float:

@@ -131,12 +131,10 @@ class UsageRecorder:
     async def reserve_budget(
         self, caller: Caller, amount: float, likely_amount: float = math.inf, is_unknown: bool = False,
         min_amount: float = math.inf, input_amount: float = 0.0,
-        compute_limited_costs: Callable[[], tuple[float, float]] = lambda: (math.inf, 0.0),
     ) -> Reservation | None:  # fmt: skip
         """Return once the caller's budgets cover `amount`, or raise BudgetExhaustedError.
 
         This waits while calls in progress can spend the rest. Pass the result to `start_call` or `release_budget`.
-        `compute_limited_costs` returns `limited_cost` and `risked_amount`, and is called only while the request waits.
         """
         if not self.has_budget:
             return None
@@ -155,8 +153,6 @@ class UsageRecorder:
                     verdict = writer.leases.request_reservation(reservation, time.monotonic(), not writer.can_renew())
                     if verdict is Verdict.GRANTED:
                         break
-                    if not reservation.is_held:
-                        reservation.limited_cost, reservation.risked_amount = compute_limited_costs()
                     is_first, wake_event = writer.leases.is_first_waiting(reservation), asyncio.Event()
                     reservation.wake_waiter = functools.partial(_set_event, asyncio.get_running_loop(), wake_event)
                 self._check_admission(writer, reservation, attempt_index > 0, time.monotonic() - start_time)
@@ -179,10 +175,6 @@ class UsageRecorder:
         if reservation is not None:
             with (writer := self.start_syncing()).mutex:
                 writer.leases.release_reservation(reservation)
-
-    def lift_output_limit(self, reservation: Reservation, max_cost: float) -> None:
-        with (writer := self.start_syncing()).mutex:
-            writer.leases.lift_output_limit(reservation, max_cost)
 
     def start_call(self, estimate: UsageRecord, reservation: Reservation | None = None, amount: float = 0.0) -> None:
         """Call this and `wait_until_logged` before the request is sent. `amount` replaces that of `reservation`.
@@ -224,11 +216,6 @@ class UsageRecorder:
                 writer.leases.release_reservation(reservation)
         if writer.leases.is_urgent and writer.can_renew():
             writer.start_commit()
-
-    def count_discarded_answer(self, record: UsageRecord) -> None:
-        """Call this before `append_record`, whose release could otherwise admit another call at the same risk."""
-        with (writer := self.start_syncing()).mutex:
-            writer.leases.add_discarded_cost(get_month(record.time), record.get_caller().list_scopes(), record.cost)
 
     def append_grade(self, record: UsageRecord, quality: float, grader: str | None) -> None:
         """Add a grade to the totals of the answer that `record` describes. Each grader's first one counts."""
