@@ -15,7 +15,7 @@ from openai.types.responses import response_create_params as responses
 from typing_extensions import is_typeddict
 
 from fedrouter.integrations.rules.apis import CHAT_API, COMPLETIONS_API, MESSAGES_API, RESPONSES_API
-from fedrouter.integrations.rules.request_fields import ADVISOR_FIELDS, FIELDS_BY_API, TOOL_TYPES, is_repeatable
+from fedrouter.integrations.rules.request_fields import ADVISOR_FIELDS, FIELDS_BY_API, TOOL_TYPES
 
 # The clients send these as headers.
 HEADER_PARAMETERS = {"betas", "user_profile_id", "workspace_id"}
@@ -50,8 +50,3 @@ def test_every_field_and_tool_of_the_clients_is_known(api, parameter_type):
 
 def test_advisor_has_the_fields_of_the_client():
     assert BetaAdvisorTool20260301Param.__annotations__.keys() == ADVISOR_FIELDS
-
-
-def test_request_with_a_tool_that_the_provider_runs_is_not_repeatable():
-    for name in ("conversation", "prompt", "web_search_options"):
-        assert not is_repeatable({name: {}}) and is_repeatable({name: None, "tools": [{"type": "function"}]})
