@@ -34,7 +34,7 @@ Cells are the regret x 1,000 of the tests' closed loop in its fourth sequential 
 Queries have unit length, so a mixture's squared norm is lower than its main topic's by at least their squared distance, and a single topic's is not lower. A mixture now needs half of that difference.
 The new topic's model then got 100% in the first round, and the nine worlds above kept their regret in every round.
 With real clients and a coordinator, regret fell from 0.065 to 0 in one such world. A second one, with 11 known topics, had 0 before too.
-A topic with a cosine of about 0.6 to two known ones is within a known region by the share of 0.6, and got no region in four rounds. Before the fix, its model got 75% to 79% through the region of a mixture.
+A topic with a cosine of about 0.6 to two known ones is within a known region by the share of 0.6, and got no region in four rounds. Before the fix, its model got 75% to 79% through the region of a mixture. That is open, and no fix was tried (`test_sequential_table_adds_a_new_topic_that_is_close_to_two_known_ones`).
 
 **Open.** A topic that is not the main one of any centroid still loses its region. The uploads do not say which topics a centroid holds.
 

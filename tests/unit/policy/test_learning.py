@@ -498,8 +498,17 @@ def test_sequential_table_keeps_its_topics_when_the_centroids_of_small_logs_mix_
 
 def test_sequential_table_adds_a_new_topic_that_lies_between_four_known_ones(monkeypatch):
     """The last topic has a cosine of about 0.5 to four others, and another best model."""
+    check_new_topic_between_known_ones(monkeypatch, 4)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: the topic counts as a known region's")
+def test_sequential_table_adds_a_new_topic_that_is_close_to_two_known_ones(monkeypatch):
+    check_new_topic_between_known_ones(monkeypatch, 2)
+
+
+def check_new_topic_between_known_ones(monkeypatch, known_count):
     centers, new_topic = get_topic_centers(TOPIC_COUNT, DIMENSION), TOPIC_COUNT - 1
-    centers[new_topic] = centers[:4].sum(axis=0) + 0.7 * centers[new_topic]
+    centers[new_topic] = centers[:known_count].sum(axis=0) + 0.7 * centers[new_topic]
     centers[new_topic] /= np.linalg.norm(centers[new_topic])
     for module in ("closed_loop", "client_logs"):
         monkeypatch.setattr(f"tests.support.{module}.get_topic_centers", lambda count, _: centers[:count])
