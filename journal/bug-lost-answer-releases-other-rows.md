@@ -7,8 +7,9 @@ Its second run then uploaded them without an answer.
 
 **Cause.** The first run had committed its own hold, with the ID and the size of the answered one. The answer's digest covered nothing else, and its record still followed the latest release.
 
-**Fix.** The digest covers the scores and costs of the held evaluations. Rejected: their signatures, which a hosted embedder need not repeat, so that a backup could no longer catch up.
+**Fix.** The digest covers the queries and models of the held evaluations, in any order. A query counts by its text's digest, and by its signature only if it has no text, because a hosted embedder need not repeat that.
+The first fix took the scores and costs instead, and [stopped a backup's catch-up](bug-changed-held-rows-break-backup.md).
 
-**Cost.** Two holds with the same scores and costs in the same order still share an answer.
+**Cost.** An answer takes 8 bytes of memory for each query of the ledger.
 
-**Test.** `test_lost_answer_does_not_release_other_rows_of_the_same_number` now runs the upload twice.
+**Tests.** `test_lost_answer_does_not_release_other_rows_of_the_same_number` runs the upload twice, and so does `test_lost_answer_does_not_release_other_models_rows_of_the_same_queries`.

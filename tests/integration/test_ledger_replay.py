@@ -11,6 +11,7 @@ from unittest import mock
 import numpy as np
 import pandas as pd
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from msgspec.structs import replace
 
@@ -370,10 +371,13 @@ def test_erasure_after_an_upload_that_was_never_sent_reaches_the_next_upload_of_
     assert result.round_id == round_id
 
 
-def hold_replaced_log(firm, settings):
+def hold_replaced_log(firm, settings, json_rows=None):
     """Replace the log by other rows, which an upload holds. It has nothing else to release."""
     (firm.directory / "logs/0.parquet").unlink()
-    create_rows(300, 1, models=MODELS).write_parquet(firm.directory / "logs/1.parquet")
+    if json_rows:
+        write_json_lines(firm.directory / "logs/1.jsonl", json_rows)
+    else:
+        create_rows(300, 1, models=MODELS).write_parquet(firm.directory / "logs/1.parquet")
     firm.admin.open_round()
     with pytest.raises(InvalidLogError, match="300 evaluations are held"):
         upload_log(firm.directory / "logs", firm.credentials, firm.directory / "state", settings=settings)
@@ -402,6 +406,38 @@ def test_lost_answer_does_not_release_other_rows_of_the_same_number(firm):
     # The backup now has a hold with the ID and the size of the answered one.
     with pytest.raises(InvalidLogError, match="300 evaluations are held"):
         upload_log(firm.directory / "logs", firm.credentials, firm.directory / "backup", settings=settings)
+
+
+@pytest.mark.parametrize("change", ["order", "score"])
+def test_backup_repeats_an_answer_for_rows_that_changed_while_they_were_held(firm, change):
+    hold_replaced_log(firm, settings := ReleaseSettings(append_only=False))
+    rows = create_rows(300, 1, models=MODELS)
+    rows = rows[::-1] if change == "order" else rows.replace_columns(quality=np.append(0.5, rows.quality[1:]))
+    rows.write_parquet(firm.directory / "logs/1.parquet")
+    firm.upload_file(None, settings=settings)
+    firm.upload_file(None, "backup", settings=settings)
+    assert firm.read_uploads("backup")[:-1] == firm.read_uploads("state")
+
+
+@pytest.mark.xfail(strict=True, raises=LedgerError, reason="the held pass is repeated on the file's earlier size")
+def test_backup_catches_up_after_a_file_of_held_rows_was_rewritten_at_a_larger_size(firm):
+    path = create_rows(300, 1, models=MODELS).write_parquet(firm.directory / "rows.parquet")
+    rows, settings = pq.read_table(path).to_pylist(), ReleaseSettings(append_only=False)
+    hold_replaced_log(firm, settings, rows)
+    rows[0]["note"] = "x" * 100
+    write_json_lines(firm.directory / "logs/1.jsonl", rows)
+    firm.upload_file(None, settings=settings)
+    firm.upload_file(None, "backup", settings=settings)
+
+
+def test_lost_answer_does_not_release_other_models_rows_of_the_same_queries(firm):
+    hold_replaced_log(firm, settings := ReleaseSettings(append_only=False))
+    rows = create_rows(300, 1, models=MODELS)
+    rows.replace_columns(model=np.roll(rows.model, 1)).write_parquet(firm.directory / "logs/1.parquet")
+    firm.admin.open_round()
+    for _ in range(2):
+        with pytest.raises(InvalidLogError, match="300 evaluations are held"):
+            upload_log(firm.directory / "logs", firm.credentials, firm.directory / "backup", settings=settings)
 
 
 def test_backup_that_gets_the_same_answer_again_catches_up(firm):

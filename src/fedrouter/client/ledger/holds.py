@@ -129,10 +129,21 @@ def resolve_hold(ledger: Ledger, hold_id: int, resolution: HoldResolution) -> Ho
             ledger.queries.values["is_anonymous"][np.isin(clusters, clusters[evaluations["query"][indices]])] = False
     # Two copies of a ledger that get one answer stay the same ledger.
     key = header.text_key, [release.ledger_digest for release in header.releases[-1:]], hold_id, resolution
-    # The values tell this hold from another copy's. A hosted embedder need not repeat the signatures.
-    values = [evaluations[name][indices].tobytes() for name in ("logged_quality", "logged_cost")]
-    header.append_release("resolution", ledger_digest=compute_digest(b"".join([msgspec.json.encode(key), *values])))
+    content = msgspec.json.encode([key, len(indices), _sum_query_hashes(ledger, indices)])
+    header.append_release("resolution", ledger_digest=compute_digest(content))
     return hold
+
+
+def _sum_query_hashes(ledger: Ledger, indices: Array) -> list[tuple[str, int]]:
+    """Return, by model, a sum that identifies the queries of the evaluations `indices`, in any order and at any score.
+
+    A text's digest takes precedence, because a hosted embedder need not repeat a signature.
+    """
+    queries, models = (ledger.evaluations.values[name][indices] for name in ("query", "model"))
+    texts, hashes = ledger.text_digests.values, np.zeros(ledger.queries.count, np.uint64)
+    np.add.at(hashes, texts["query"], texts["hash"])
+    hashes = np.where(hashes[queries] > 0, hashes[queries], ledger.signatures.values[queries].sum(axis=1))
+    return sorted((ledger.header.models[model], int(hashes[models == model].sum())) for model in np.unique(models))
 
 
 def apply_declarations(ledger: Ledger, source: LogSource, settings: ReleaseSettings) -> None:

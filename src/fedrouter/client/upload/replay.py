@@ -139,7 +139,7 @@ def _replay_change(store: LedgerStore, record: ReleaseInputs) -> bool:
         repeat_erasure(store, record)
         return True
     ledger = store.load_ledger()
-    # The digest covers the scores and costs of the hold.
+    # The digest covers the queries and models of the hold.
     if max(record.resolutions) > len(ledger.header.holds):
         return False
     for hold_id, resolution in record.resolutions.items():
