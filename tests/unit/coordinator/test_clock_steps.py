@@ -7,6 +7,7 @@ from contextlib import closing
 import pytest
 
 from fedrouter.coordinator import clocks
+from fedrouter.coordinator.late_prices import get_typical_costs
 from fedrouter.coordinator.store import builds, federation, nodes, price_review, retention
 from fedrouter.errors import ConflictError
 from fedrouter.formats import admin_messages as api
@@ -200,6 +201,43 @@ def test_senders_move_a_seal_only_if_they_outnumber_the_members_whose_nodes_disa
     record_node_clocks(driver, 0)
     driver.seal_round()
     assert (driver.get_round(round_id).sealed_ms - driver.now_ms) // DAY_MS == expected_days
+
+
+def publish_round_with_a_sender_ahead(driver, has_node):
+    """The only sender's clock is 2 days ahead of the coordinator's and the node's."""
+    driver.add_firms(x=100)
+    driver.upload("x", round_id := driver.open_round(), sent_ms=driver.now_ms + 2 * DAY_MS)
+    if has_node:
+        record_node_clocks(driver, 0)
+    driver.seal_round()
+    driver.run(builds.publish_round, round_id, create_table_data(), {})
+
+
+def read_expected_cost(driver):
+    """Return that of the model "a" in the latest table, at its present price."""
+    table, _ = driver.read_table(driver.list_tables()[0].version)
+    return get_typical_costs(table)["a"] * table.header.models[0].price_factor
+
+
+@pytest.mark.parametrize("is_coordinator_slow", [False, True])
+def test_price_cut_before_the_senders_time_of_a_seal_lowers_no_cost_without_any_node(driver, is_coordinator_slow):
+    """If the coordinator was slow, the upload holds the cut. If the sender was fast, the cut follows the upload."""
+    publish_round_with_a_sender_ahead(driver, has_node=False)
+    start_ms, old_cost = driver.now_ms + DAY_MS, read_expected_cost(driver)
+    driver.advance_time(DAY_MS + 1000)
+    driver.now_ms += 2 * DAY_MS * is_coordinator_slow
+    with pytest.raises(ConflictError, match="may already hold this price"):
+        driver.run(price_review.set_price, api.NewPrice("a", 0.5, start_ms))
+    driver.run(price_review.set_price, api.NewPrice("a", 0.5, start_ms, confirm=True))
+    assert read_expected_cost(driver) == pytest.approx(old_cost, rel=1e-3)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a tie of the votes keeps the earlier time")
+def test_late_price_is_refused_after_a_slow_seal_with_one_sender_and_one_slow_node(driver):
+    publish_round_with_a_sender_ahead(driver, has_node=True)
+    driver.now_ms += 2 * DAY_MS
+    with pytest.raises(ConflictError, match="may already hold this price"):
+        driver.run(price_review.set_price, api.NewPrice("a", 0.5, driver.now_ms - DAY_MS))
 
 
 @pytest.mark.parametrize("has_polled_since", [False, True])
