@@ -146,6 +146,31 @@ def test_each_price_change_applies_once(monkeypatch, log_kind, seed):
             assert index < late_round_count or compute_mean_cost(entries) == pytest.approx(COST, rel=0.03)
 
 
+@pytest.mark.parametrize(
+    "has_price_changes",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no cell spans a price change"),
+        ),
+    ],
+)
+def test_rows_of_small_rounds_are_uploaded_once_a_large_round_follows(monkeypatch, has_price_changes):
+    """Each small round has about 33 rows of `small`, which would fill six cells."""
+    firm, factor = Firm(monkeypatch, 0, "dated"), 1.0
+    firm.append_rows(900, DAY_MS)
+    firm.upload_log()
+    for row_count in [100] * 12 + [3000]:
+        firm.publish_table()
+        if has_price_changes and row_count == 100:
+            factor += 0.1
+            firm.price_changes += (PriceChange(firm.now_ms, factor),)
+        firm.append_rows(row_count, DAY_MS, price_factor=factor)
+        entries = firm.upload_log()
+    assert entries["count"][entries["model"] == 0].sum() > 0.9 * np.count_nonzero(firm.log.model == "small")
+
+
 def test_late_price_follows_uneven_traffic_within_one_upload(monkeypatch):
     firm = Firm(monkeypatch, 0, "dated")
     firm.append_rows(600, 90 * DAY_MS)
