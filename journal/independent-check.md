@@ -124,3 +124,17 @@ All 21 parts ran at once on commit cac316cf with the new seed 4746, beside a CI 
 | `firm-random`, `firm-restore` | The operations made no progress for 180 s | `client erase` took up to three transactions for each of 236 audit segments in each search, and up to 116 s in all | Two transactions now read 64 segments, which took one search from 0.8 to 0.09 s. Both campaigns then passed with the same seeds, at a load of 50 to 80, and erasures took 6 to 21 s |
 | `sqlite-file-systems` | 802 decisions had an earlier blend than another worker of their node | The disk was full, so the follower could not store the new blend's table. A killed worker's replacement applied that blend by itself | A known issue. A starting worker cannot tell its own replacement from a restart of the node, which must use the new blend; the supervisor could record that |
 | The same | One reply listed a failed model "that would have answered" | The mock aborts every model's stream for that query. The gateway logged the closed connection, and fell back before it had relayed anything | The checker was wrong, and now accepts that for aborted streams only. A second model narrowed that from all interrupted streams |
+
+## The published figures on new seeds
+
+An independent tester (a model) repeated these on a93ae260, on a busy machine.
+
+| Figure | The docs | Measured |
+|---|---|---|
+| Regret by default, seed 7713 | 0.0067 | 0.0059, and the lowest of all methods in all ten families |
+| Against each firm's own router, 12 firms on real processes | | 0.046 against 0.105, with no firm behind |
+| Coverage of `client evaluate`, seeds 7713 to 7716 | 95% to 97% | 91% to 100%, with a mean of 96% |
+| Coverage of the holdout, 1,000 seeds | 93.5% to 97.7% | 94.5% to 98.3% |
+| The best decoder of a party, 48 and 96 firms | 51% to 53% | 52% to 57%. No figure grew with the matter's size, so this is probably the noise of a maximum over eight decoders |
+| Decisions per CPU second at 128 connections | 37,000 vectors, 19,000 texts | 27,500 to 33,500, and 17,400 to 25,400 |
+| 30,000 decisions a second on one worker | None fails | One of three runs refused 450 with 503 |
