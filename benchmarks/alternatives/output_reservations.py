@@ -31,7 +31,7 @@ class Design(NamedTuple):
 
 
 UNCAPPED = Design("Impose twice the recent answers, from 8,192", min_limit=8192, is_adaptive=True)
-CHOSEN = Design("From 1,024, with an eighth at risk", min_limit=1024, is_adaptive=True, risk_share=1 / 8)
+CAPPED = Design("From 1,024, with an eighth at risk", min_limit=1024, is_adaptive=True, risk_share=1 / 8)
 DESIGNS = [
     Design("Reserve 131,072 tokens"),
     Design("Reserve 8,192 tokens", 8192),
@@ -39,10 +39,10 @@ DESIGNS = [
     Design("Impose 8,192 tokens", min_limit=8192),
     UNCAPPED,
     UNCAPPED._replace(name="The same on a new worker", is_new_worker=True),
-    CHOSEN,
-    CHOSEN._replace(name="The same on a new worker", is_new_worker=True),
-    CHOSEN._replace(name="The same, with a repeat at four times the limit", repeat_factor=4, is_new_worker=True),
-    CHOSEN._replace(name="From 1,024, with a quarter at risk, on a new worker", risk_share=1 / 4, is_new_worker=True),
+    CAPPED,
+    CAPPED._replace(name="The same on a new worker", is_new_worker=True),
+    CAPPED._replace(name="The same, with a repeat at four times the limit", repeat_factor=4, is_new_worker=True),
+    CAPPED._replace(name="From 1,024, with a quarter at risk, on a new worker", risk_share=1 / 4, is_new_worker=True),
 ]
 
 

@@ -211,6 +211,14 @@ def test_short_answers_without_an_output_limit_run_together_under_a_small_budget
     assert sum(routing.record_usage(attempt, answer).cost for routing, attempt in calls) == pytest.approx(0.04)
 
 
+@pytest.mark.xfail(strict=True, raises=RetryLaterError, reason="each of the two calls reserves half of the budget")
+def test_hanging_call_without_an_output_limit_fails_no_request_for_another_model(open_text_router):
+    (text_router := open_text_router(10)).usage.set_firm_budget(1)
+    start_turn(text_router, MESSAGES, allowed_models=("a",))
+    with mock.patch.object(recorder_module, "_ADMISSION_TIMEOUT_SECONDS", 1):
+        assert start_turn(text_router, MESSAGES, allowed_models=("b",))[1].decision.model == "b"
+
+
 def test_fallback_reserves_nothing_for_the_model_that_it_leaves(open_text_router):
     """The first call stays open, as beside a hedge, and holds half of the budget."""
     models = {name: ModelSettings(input_price=price, output_price=price) for name, price in (("a", 0.1), ("b", 10))}
