@@ -108,6 +108,10 @@ VALID_CHANGES = example_closed_loop.VALID_CHANGES | {
     "refusal of an old version": lambda h: refuse_after_new_table(h, ORDERED_CLIENT_PREFIX),
     "retirement on a full disk": lambda h: omit_retired_model(h, "full_disk"),
     "retirement on a full disk before an outage": lambda h: omit_retired_model_late(h, outage_end_time=46),
+    "retirement on a full disk before a partition": lambda h: (
+        omit_retired_model_late(h, outage_end_time=34),
+        h.events.append(Fault(kind="partition", role="router", target="node-0", **during(33, 46))),
+    ),
     "record dropped on a full disk": lambda h: h.lose_audit_record("full_disk", "dropped", count=1),
     "complete client state": lambda h: h.add_client_state(h.uploads[:2]),
     "retired model": lambda h: h.add_table(30, 40, 20, cause="retire c", models=parse_model_pool(("a", "b", "d"))),
